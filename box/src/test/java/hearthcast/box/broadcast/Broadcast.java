@@ -23,6 +23,8 @@ final class Broadcast {
     /** For origins to repair each other, and for players to get the end. */
     private static final int AFTERMATH_MS = 30_000;
 
+    private static final int NOTE_END_EVERY_MS = 5000;
+
     private final Story story;
     private final Staging stage;
     private final List<DrawnEncoder> encoders = new ArrayList<>();
@@ -32,13 +34,15 @@ final class Broadcast {
     private final StagedAudience audience;
     private final String soughtRule;
 
-    private Broadcast(Story story, Strands strands, Verdict verdict, Path folder, String soughtRule) throws IOException {
+    private Broadcast(Story story, Strands strands, Verdict verdict, Path folder, String soughtRule)
+            throws IOException {
         this.story = story;
         this.soughtRule = soughtRule;
         stage = new Staging(story, strands, new Shots(), new StagedControl(), new StagedOrigins(story), verdict);
         boolean hasSpare = story.all(Kind.START).anyMatch(start -> start.is(How.SPARE));
         for (String id : hasSpare ? List.of(DrawnEncoder.MAIN, DrawnEncoder.SPARE) : List.of(DrawnEncoder.MAIN)) {
-            encoders.add(new DrawnEncoder(story, id, new EncoderFolder(folder.resolve(id), strands::now), stage.shots()));
+            encoders.add(
+                    new DrawnEncoder(story, id, new EncoderFolder(folder.resolve(id), strands::now), stage.shots()));
         }
         rules = new ProgrammeRules(stage, encoders);
         library = new LibraryRules(stage, rules.excuses);
@@ -78,7 +82,8 @@ final class Broadcast {
                 broadcast.audience.close();
             }
             try (Stream<Path> all = Files.walk(folder)) {
-                all.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
+                all.sorted(Comparator.reverseOrder())
+                        .forEach(file -> file.toFile().delete());
             }
         }
     }
@@ -97,7 +102,8 @@ final class Broadcast {
     }
 
     private void settle() {
-        passUntil(() -> publishers.stream().allMatch(one -> one.isOver() || (one.isWaiting() && isOffAir())), SETTLE_MS);
+        passUntil(
+                () -> publishers.stream().allMatch(one -> one.isOver() || (one.isWaiting() && isOffAir())), SETTLE_MS);
         if (rules.hasEnded()) {
             passUntil(audience::hasSeenEnd, AFTERMATH_MS);
             if (!audience.hasSeenEnd() && !rules.excuses.mayBeLostWithDisks(null)) {
@@ -117,7 +123,8 @@ final class Broadcast {
             boolean isMpd = entry.equals(DrawnEncoder.MPD);
             List<Shot> due = rules.due(isMpd);
             boolean hasEnded = rules.hasEnded();
-            FutureTask<ViewerRules> inspection = new FutureTask<>(() -> audience.inspect(entry, hasEnded ? Role.LAST_INSPECTOR : Role.INSPECTOR));
+            FutureTask<ViewerRules> inspection =
+                    new FutureTask<>(() -> audience.inspect(entry, hasEnded ? Role.LAST_INSPECTOR : Role.INSPECTOR));
             stage.strands().start("last inspector", inspection);
             passUntil(inspection::isDone, Integer.MAX_VALUE);
             if (isCutShort()) {
@@ -143,12 +150,18 @@ final class Broadcast {
     }
 
     private void passUntil(BooleanSupplier isDone, int mostMs) {
-        for (long untilMs = stage.nowMs() + mostMs; stage.nowMs() < untilMs && !isDone.getAsBoolean() && !isCutShort(); ) {
+        for (long untilMs = stage.nowMs() + mostMs;
+                stage.nowMs() < untilMs && !isDone.getAsBoolean() && !isCutShort(); ) {
             long nowMs = stage.nowMs();
-            story.incidents().stream().filter(incident -> incident.atMs() == nowMs).forEach(this::happen);
+            story.incidents().stream()
+                    .filter(incident -> incident.atMs() == nowMs)
+                    .forEach(this::happen);
             stage.origins().step(nowMs);
             encoders.forEach(encoder -> encoder.step(nowMs));
             audience.step();
+            if (nowMs % NOTE_END_EVERY_MS == 0 && !stage.origins().inReach().isEmpty() && rules.hasEnded()) {
+                stage.control().noteEnd(nowMs);
+            }
             if (story.has(Trait.LIBRARY) && nowMs % Story.SEGMENT_MS == 500) {
                 library.follow();
             }
@@ -161,7 +174,11 @@ final class Broadcast {
         DrawnEncoder main = encoders.getFirst();
         switch (incident.kind()) {
             case START -> start(incident.is(How.SPARE) ? encoders.getLast() : main, incident.is(How.STANDBY));
-            case KILL -> publishers.stream().filter(StagedPublisher::isPublishing).findFirst().ifPresent(one -> one.kill(incident));
+            case KILL ->
+                publishers.stream()
+                        .filter(StagedPublisher::isPublishing)
+                        .findFirst()
+                        .ifPresent(one -> one.kill(incident));
             case PAUSE -> publishers.reversed().stream().findFirst().ifPresent(one -> one.pause(incident));
             case RESTART -> main.restart(incident);
             case SHUTDOWN -> {
@@ -187,10 +204,12 @@ final class Broadcast {
     private void unpublish(boolean purges) {
         if (stage.control().current() != null) {
             if (purges) {
-                stage.control().editions().forEach(edition -> stage.origins()
-                        .delete(SegmentKey.of(edition.id(), 0, 0), SegmentKey.of(edition.id() + 1, 0, 0)));
+                stage.control()
+                        .editions()
+                        .forEach(edition -> stage.origins()
+                                .delete(SegmentKey.of(edition.id(), 0, 0), SegmentKey.of(edition.id() + 1, 0, 0)));
             }
-            stage.control().unpublish(purges);
+            stage.control().unpublish(purges, stage.nowMs());
             publishers.forEach(StagedPublisher::release);
             rules.onUnpublished();
         }

@@ -24,7 +24,11 @@ public final class BroadcastSweep {
     public static void main(String[] args) throws IOException {
         List<String> rest = List.of(args).subList(1, args.length);
         boolean holds = switch (args[0]) {
-            case "sweep" -> sweep(Long.parseLong(args[1]), Long.parseLong(args[2]), args.length > 3 ? Integer.parseInt(args[3]) : 1);
+            case "sweep" ->
+                sweep(
+                        Long.parseLong(args[1]),
+                        Long.parseLong(args[2]),
+                        args.length > 3 ? Integer.parseInt(args[3]) : 1);
             case "play" -> play(args[1], Detail.EVENTS);
             case "show" -> play(args[1], Detail.MANIFESTS);
             case "judge" -> judge(rest).isEmpty();
@@ -43,9 +47,12 @@ public final class BroadcastSweep {
     }
 
     private static boolean settle() throws IOException {
-        List<String> open = KeptStories.open().values().stream().flatMap(List::stream).toList();
+        List<String> open =
+                KeptStories.open().values().stream().flatMap(List::stream).toList();
         Map<String, List<String>> broken = judge(open);
-        KeptStories.close(open.stream().filter(story -> !broken.containsKey(story)).toList())
+        KeptStories.close(open.stream()
+                        .filter(story -> !broken.containsKey(story))
+                        .toList())
                 .forEach(cause -> System.out.println(cause + " is fixed: take it out of the README's known issues"));
         return broken.isEmpty();
     }
@@ -66,14 +73,19 @@ public final class BroadcastSweep {
     /** A story counts under the first rule that it breaks. The shortest of each rule's are shrunk. */
     private static boolean sweep(long from, long until, int shrunkPerRule) {
         long startNs = System.nanoTime();
-        Map<String, List<String>> broken = judge(LongStream.range(from, until).mapToObj(Long::toString).toList());
+        Map<String, List<String>> broken =
+                judge(LongStream.range(from, until).mapToObj(Long::toString).toList());
         double seconds = (System.nanoTime() - startNs) / 1e9;
-        System.out.printf("%d of %d fail; %.1f a second on %d threads%n", broken.size(), until - from, (until - from) / seconds, THREADS);
+        System.out.printf(
+                "%d of %d fail; %.1f a second on %d threads%n",
+                broken.size(), until - from, (until - from) / seconds, THREADS);
         Map<String, List<String>> byRule = new TreeMap<>();
-        broken.forEach((seed, rules) -> byRule.computeIfAbsent(rules.getFirst(), _ -> new ArrayList<>()).add(seed));
+        broken.forEach((seed, rules) ->
+                byRule.computeIfAbsent(rules.getFirst(), _ -> new ArrayList<>()).add(seed));
         List<Failure> chosen = new ArrayList<>();
         byRule.forEach((rule, seeds) -> {
-            System.out.println(seeds.size() + " " + rule + " " + seeds.stream().limit(20).toList());
+            System.out.println(
+                    seeds.size() + " " + rule + " " + seeds.stream().limit(20).toList());
             seeds.stream()
                     .sorted(Comparator.comparingInt(seed -> Story.parse(seed).of(Trait.MOMENTS)))
                     .limit(shrunkPerRule)
@@ -87,13 +99,22 @@ public final class BroadcastSweep {
     private static boolean shrink(String text, String rule) {
         Story story = Story.parse(text);
         Map<String, String> breaches = Broadcast.play(story).breaches;
-        String sought = rule != null ? rule : breaches.keySet().stream().findFirst().orElse("");
+        String sought =
+                rule != null ? rule : breaches.keySet().stream().findFirst().orElse("");
         if (!breaches.containsKey(sought)) {
             System.out.println(text + " does not break that");
             return true;
         }
-        Story small = StoryShrinker.shrink(story, smaller -> Broadcast.play(smaller, Detail.NOTHING, sought).breaches.containsKey(sought));
-        System.out.println(String.join("\t", text, sought, small.toString(), Broadcast.play(small).breaches.get(sought)));
+        Story small = StoryShrinker.shrink(
+                story,
+                smaller ->
+                        Broadcast.play(smaller, Detail.NOTHING, sought).breaches.containsKey(sought));
+        System.out.println(String.join(
+                "\t",
+                text,
+                sought,
+                small.toString(),
+                Broadcast.play(small).breaches.get(sought)));
         return false;
     }
 

@@ -37,7 +37,9 @@ final class DrawnEncoder {
         this.story = story;
         this.id = id;
         this.folder = folder;
-        window = story.has(Trait.EVENT) ? Integer.MAX_VALUE : story.has(Trait.WINDOW) ? story.of(Trait.WINDOW) : USUAL_WINDOW;
+        window = story.has(Trait.EVENT)
+                ? Integer.MAX_VALUE
+                : story.has(Trait.WINDOW) ? story.of(Trait.WINDOW) : USUAL_WINDOW;
         List<String> names = new ArrayList<>(List.of("v0", "v1", "v2").subList(0, 1 + story.of(Trait.RUNGS)));
         names.addAll(story.has(Trait.SOUND) ? List.of("au") : List.of());
         names.addAll(story.has(Trait.SUBS) ? List.of("su") : List.of());
@@ -110,7 +112,10 @@ final class DrawnEncoder {
             folder.writeIfOther(MPD, MpdWriter.write(story, feeds, listed));
         }
         if (!due.isEmpty() && entries.contains(TOP)) {
-            folder.writeIfOther(TOP, PlaylistWriter.top(story, feeds.stream().filter(Feed::isInLadder).toList()));
+            folder.writeIfOther(
+                    TOP,
+                    PlaylistWriter.top(
+                            story, feeds.stream().filter(Feed::isInLadder).toList()));
         }
     }
 
@@ -134,7 +139,8 @@ final class DrawnEncoder {
     }
 
     private boolean isHeld(Feed feed, Kind kind, long nowMs) {
-        return id.equals(MAIN) && story.during(kind, nowMs).anyMatch(one -> holds(one, feed) && !outlived.contains(one));
+        return id.equals(MAIN)
+                && story.during(kind, nowMs).anyMatch(one -> holds(one, feed) && !outlived.contains(one));
     }
 
     private boolean holds(Incident incident, Feed feed) {
@@ -158,7 +164,11 @@ final class DrawnEncoder {
                 .takeWhile(shot -> !shot.isAbsent)
                 .toList()
                 .reversed();
-        listed.put(feed, story.has(Trait.DASH) ? recent.stream().filter(shot -> !shot.isAbsent).toList() : inPlaylist);
+        listed.put(
+                feed,
+                story.has(Trait.DASH)
+                        ? recent.stream().filter(shot -> !shot.isAbsent).toList()
+                        : inPlaylist);
         if (story.hasPlaylists() && !inPlaylist.isEmpty()) {
             folder.writeIfOther(feed.name + ".m3u8", PlaylistWriter.media(story, feed, inPlaylist));
         }

@@ -30,7 +30,8 @@ final class Excuses {
     /** limits.md: segments that only lost disks had are refused. {@code shot} is null for any other file, or if it is not known. */
     boolean mayBeLostWithDisks(Shot shot) {
         return stage.origins().losses.stream()
-                .anyMatch(loss -> shot == null || !isMedia(loss) || shot.bytes.equals(new String(loss.content(), ISO_8859_1)));
+                .anyMatch(loss ->
+                        shot == null || !isMedia(loss) || shot.bytes.equals(new String(loss.content(), ISO_8859_1)));
     }
 
     /** limits.md: if lost disks had the only index or page, the recording has only what the next encoder lists. */
@@ -55,7 +56,9 @@ final class Excuses {
 
     /** limits.md: two HLS encoders are taken to be equally far behind. One that is down or held up lags too. */
     boolean mayLagAtTakeover(boolean isMpd) {
-        return story.hasPlaylists() && !isMpd && (story.has(Trait.SPARE_LAG) || story.has(Kind.LAG, Kind.UNREADABLE, Kind.RESTART));
+        return story.hasPlaylists()
+                && !isMpd
+                && (story.has(Trait.SPARE_LAG) || story.has(Kind.LAG, Kind.UNREADABLE, Kind.RESTART));
     }
 
     /** An encoder's shot is not owed for a time that the other one has covered, or that either excuse above takes. */
@@ -71,7 +74,9 @@ final class Excuses {
         if (!isMpd) {
             return ahead >= LEAST_LEAP;
         }
-        boolean hasReason = stage.origins().haveFailed() || story.has(Kind.CUT) || story.all(Kind.START).count() > 1;
+        boolean hasReason = stage.origins().haveFailed()
+                || story.has(Kind.CUT)
+                || story.all(Kind.START).count() > 1;
         return hasReason && stage.control().isReplaced(sinceEdition);
     }
 

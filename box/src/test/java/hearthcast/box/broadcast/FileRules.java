@@ -60,7 +60,8 @@ final class FileRules {
             stage.breach(isAuto ? "wrong-auto-map" : "wrong-map", candidates.getFirst() + " has " + Shots.legible(map));
         }
         Shot shot = candidates.getFirst();
-        if (key != null && (!key.equals(shot.key == null ? "" : shot.key) || (shot.key != null && entry.iv() != shot.iv))) {
+        if (key != null
+                && (!key.equals(shot.key == null ? "" : shot.key) || (shot.key != null && entry.iv() != shot.iv))) {
             stage.breach("wrong-key", entry + " was encrypted with the IV " + shot.iv + " and " + shot.keyFile);
         }
         Judged result = new Judged(labelled != null ? labelled : candidates.size() == 1 && isNamed(shot) ? shot : null);

@@ -49,7 +49,10 @@ final class KeptStories {
     }
 
     private static List<String> lines(Path file) throws IOException {
-        return Files.readAllLines(file).stream().map(KeptStories::bare).filter(line -> !line.isEmpty()).toList();
+        return Files.readAllLines(file).stream()
+                .map(KeptStories::bare)
+                .filter(line -> !line.isEmpty())
+                .toList();
     }
 
     private static String bare(String line) {

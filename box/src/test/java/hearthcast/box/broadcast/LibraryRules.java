@@ -55,7 +55,8 @@ final class LibraryRules {
         follow();
         orders().forEach((track, order) -> {
             List<Shot> named = named(order);
-            List<String> contents = new ArrayList<>(order.stream().map(this::contentOf).toList());
+            List<String> contents =
+                    new ArrayList<>(order.stream().map(this::contentOf).toList());
             for (Shot shot : recording) {
                 boolean isOwn = !named.isEmpty() && shot.rendition.equals(named.getFirst().rendition);
                 if (isOwn && shot.hasFile() && !contents.remove(shot.bytes) && !excuses.mayLeaveRecording(shot)) {
@@ -75,11 +76,21 @@ final class LibraryRules {
     private Map<Integer, List<Long>> orders() {
         Title title = stage.control().current();
         TitleIndex index = title == null ? null : stage.origins().lastIndex(title.id());
-        List<Integer> editions = stage.control().editions().stream().map(Title::id).toList();
+        List<Integer> editions =
+                stage.control().editions().stream().map(Title::id).toList();
         Map<Integer, List<Long>> orders = new HashMap<>();
-        for (int track = TrackLayout.FIRST_MEDIA_TRACK; index != null && track < title.tracks().size(); track++) {
+        for (int track = TrackLayout.FIRST_MEDIA_TRACK;
+                index != null && track < title.tracks().size();
+                track++) {
             try {
-                orders.put(track, LiveOrder.of(index, title.id(), track, editions, page -> stage.origins().confirmed.get(page.key(title.id()))));
+                orders.put(
+                        track,
+                        LiveOrder.of(
+                                index,
+                                title.id(),
+                                track,
+                                editions,
+                                page -> stage.origins().confirmed.get(page.key(title.id()))));
             } catch (IOException | InterruptedException e) {
                 stage.breach("library-fails", e.toString());
             }
@@ -98,7 +109,10 @@ final class LibraryRules {
 
     private List<Shot> named(List<Long> keys) {
         return keys.stream()
-                .map(key -> stage.shots().withBytes(contentOf(key)).stream().filter(FileRules::isNamed).findFirst().orElse(null))
+                .map(key -> stage.shots().withBytes(contentOf(key)).stream()
+                        .filter(FileRules::isNamed)
+                        .findFirst()
+                        .orElse(null))
                 .filter(Objects::nonNull)
                 .toList();
     }

@@ -53,7 +53,9 @@ final class MpdSight {
             case "Location" -> location = xml.getElementText();
             case "Period" -> {
                 period = text("id").hashCode();
-                periodMs = text("start") == null ? 0 : Duration.parse(text("start")).toMillis();
+                periodMs = text("start") == null
+                        ? 0
+                        : Duration.parse(text("start")).toMillis();
             }
             case "Representation" -> representation = text("id");
             case "SegmentTemplate" -> {
@@ -76,7 +78,8 @@ final class MpdSight {
             if (time + duration > offset) {
                 long startMs = periodMs + (time - offset) * 1000 / timescale;
                 String uri = media.replace("$Time$", Long.toString(time));
-                listings.computeIfAbsent(representation, _ -> new SeenListing(new ArrayList<>(), hasEnded, null, List.of()))
+                listings.computeIfAbsent(
+                                representation, _ -> new SeenListing(new ArrayList<>(), hasEnded, null, List.of()))
                         .entries()
                         .add(new Entry(startMs, period, "", false, uri, "", map, null, 0, List.of()));
             }

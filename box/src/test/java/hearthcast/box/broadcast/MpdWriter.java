@@ -27,7 +27,12 @@ final class MpdWriter {
                         .formatted(
                                 lead.hasEnded ? "static" : "dynamic",
                                 Strands.EPOCH.plusMillis((long) zero * Story.SEGMENT_MS),
-                                story.has(Trait.EVENT) ? DAY_S : 2 * (story.has(Trait.WINDOW) ? story.of(Trait.WINDOW) : DrawnEncoder.USUAL_WINDOW)));
+                                story.has(Trait.EVENT)
+                                        ? DAY_S
+                                        : 2
+                                                * (story.has(Trait.WINDOW)
+                                                        ? story.of(Trait.WINDOW)
+                                                        : DrawnEncoder.USUAL_WINDOW)));
         periods.forEach((from, sets) -> {
             text.append("<Period id='p" + (from - zero) + "' start='PT" + 2 * (from - zero) + "S'>\n");
             sets.forEach((kind, inner) -> text.append("<AdaptationSet " + kind + ">" + inner + "</AdaptationSet>\n"));

@@ -62,7 +62,8 @@ final class PartRules {
     }
 
     void onSegment(Entry entry, String body) {
-        Shot whole = stage.shots().namedIn(body.substring(ShotBytes.leadingMap(body).length()));
+        Shot whole =
+                stage.shots().namedIn(body.substring(ShotBytes.leadingMap(body).length()));
         for (String part : bodies.getOrDefault(entry.number(), List.of())) {
             Shot shot = stage.shots().namedIn(part);
             // An automatic stream's segment may be of another rung than its parts.

@@ -29,7 +29,8 @@ final class PlayerLine {
     }
 
     static PlayerLine of(Supplier<DirectGateway> gateway, Set<How> habits, int number) {
-        String kind = habits.contains(How.PAGE) ? "Mozilla/5.0" : habits.contains(How.FFMPEG) ? "Lavf/61" : "television";
+        String kind =
+                habits.contains(How.PAGE) ? "Mozilla/5.0" : habits.contains(How.FFMPEG) ? "Lavf/61" : "television";
         return new PlayerLine(gateway, kind + " " + number, habits.contains(How.PAGE));
     }
 

@@ -61,7 +61,11 @@ final class PlaylistSight {
             case "#EXT-X-ENDLIST" -> hasEnded = true;
             case "#EXT-X-PART-INF" -> partTarget = attribute(value, "PART-TARGET");
             case "#EXT-X-PART" ->
-                parts.add(new Part(number, parts.size(), attribute(value, "URI"), Double.parseDouble(attribute(value, "DURATION"))));
+                parts.add(new Part(
+                        number,
+                        parts.size(),
+                        attribute(value, "URI"),
+                        Double.parseDouble(attribute(value, "DURATION"))));
             case "#EXT-X-MAP" -> {
                 require(key == null, "a clear map is said to be encrypted");
                 map = attribute(value, "URI");
@@ -84,7 +88,8 @@ final class PlaylistSight {
 
     private void onUri(String uri) {
         require(!leans || (!entries.isEmpty() && entries.getLast().uri().equals(uri)), "a range needs its offset");
-        entries.add(new Entry(number, breaks, label, isGap, uri, range, map, key, iv == null ? number : iv, List.copyOf(parts)));
+        entries.add(new Entry(
+                number, breaks, label, isGap, uri, range, map, key, iv == null ? number : iv, List.copyOf(parts)));
         number++;
         parts.clear();
         range = "";

@@ -30,7 +30,9 @@ final class PlaylistWriter {
                     switch (feed.name) {
                         case "au" -> "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"en\",URI=\"au.m3u8\"\n";
                         case "su" -> "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"s\",NAME=\"en\",URI=\"su.m3u8\"\n";
-                        default -> "#EXT-X-STREAM-INF:BANDWIDTH=" + feed.kbps + "000" + attributes + "\n" + feed.name + ".m3u8\n";
+                        default ->
+                            "#EXT-X-STREAM-INF:BANDWIDTH=" + feed.kbps + "000" + attributes + "\n" + feed.name
+                                    + ".m3u8\n";
                     });
         }
         return text.toString();
@@ -84,7 +86,8 @@ final class PlaylistWriter {
         int offset = shot.offset;
         for (int place = 0; !shot.isGap && place < Math.min(parts, shot.parts.size()); place++) {
             int length = shot.parts.get(place).length();
-            String where = shot.offset < 0 ? shot.partFile(place) : shot.file + "\",BYTERANGE=\"" + length + "@" + offset;
+            String where =
+                    shot.offset < 0 ? shot.partFile(place) : shot.file + "\",BYTERANGE=\"" + length + "@" + offset;
             line("#EXT-X-PART:DURATION=0.5,URI=\"" + where + "\"" + (place == 0 ? ",INDEPENDENT=YES" : "")
                     + (place == shot.lostPart ? ",GAP=YES" : ""));
             offset += length;

@@ -123,16 +123,25 @@ final class ProgrammeRules {
             newcomer.shown().stream().filter(given::contains).forEach(occasion.recorded.get(newcomer.isMpd)::add);
         } else if (stage.story().has(Trait.EVENT) && !newcomer.isMpd && !excuses.mayPastBeOutOfReach()) {
             Set<String> renditions = newcomer.lastListings().keySet();
-            requireAll("newcomer-lacks-past", newcomer, due.stream().filter(shot -> renditions.contains(shot.rendition)).toList());
+            requireAll(
+                    "newcomer-lacks-past",
+                    newcomer,
+                    due.stream()
+                            .filter(shot -> renditions.contains(shot.rendition))
+                            .toList());
         }
     }
 
     /** @param due what was before that inspection began */
     void requireRecording(String rule, ViewerRules inspector, List<Shot> due) {
         Set<String> renditions = inspector.lastListings().keySet();
-        requireAll(rule, inspector, due.stream()
-                .filter(shot -> renditions.contains(shot.rendition) || !excuses.mayHaveLeftLadder(shot.rendition))
-                .toList());
+        requireAll(
+                rule,
+                inspector,
+                due.stream()
+                        .filter(shot ->
+                                renditions.contains(shot.rendition) || !excuses.mayHaveLeftLadder(shot.rendition))
+                        .toList());
     }
 
     private void requireAll(String rule, ViewerRules inspector, List<Shot> due) {
@@ -141,11 +150,15 @@ final class ProgrammeRules {
                 .filter(shot -> !shown.contains(momentOf(shot)) && !excuses.mayLeaveRecording(shot))
                 .toList();
         if (!lacking.isEmpty()) {
-            stage.breach(rule, lacking.size() + " from " + lacking.getFirst() + " to " + lacking.getLast() + (inspector.isMpd ? " in the MPD" : ""));
+            stage.breach(
+                    rule,
+                    lacking.size() + " from " + lacking.getFirst() + " to " + lacking.getLast()
+                            + (inspector.isMpd ? " in the MPD" : ""));
         }
     }
 
     void requireDebtsPaid(boolean isMpd) {
-        debts.requirePaid(occasions.stream().flatMap(one -> one.given.get(isMpd).stream()).toList(), isMpd);
+        debts.requirePaid(
+                occasions.stream().flatMap(one -> one.given.get(isMpd).stream()).toList(), isMpd);
     }
 }

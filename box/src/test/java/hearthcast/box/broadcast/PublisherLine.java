@@ -9,6 +9,9 @@ import java.util.List;
 final class PublisherLine {
     final long startMs;
 
+    /** The time of control's last word. */
+    long answeredMs = -1;
+
     private final Staging stage;
     private Thread main;
     private boolean isDead;
@@ -57,6 +60,7 @@ final class PublisherLine {
         if (!reachesControl()) {
             throw new IOException("control does not answer");
         }
+        answeredMs = stage.nowMs();
     }
 
     boolean reachesControl() {

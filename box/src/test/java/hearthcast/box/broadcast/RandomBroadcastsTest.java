@@ -44,7 +44,8 @@ class RandomBroadcastsTest {
 
         Story small = StoryShrinker.shrink(
                 story,
-                one -> one.has(Trait.SUBS) && one.all(Incident.Kind.RESTART).anyMatch(it -> it.is(Incident.How.ENDING)));
+                one -> one.has(Trait.SUBS)
+                        && one.all(Incident.Kind.RESTART).anyMatch(it -> it.is(Incident.How.ENDING)));
 
         assertThat(small.toString()).matches("moments=4 subs=1 restart@[0-9]+/ending");
     }

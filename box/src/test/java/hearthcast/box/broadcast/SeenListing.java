@@ -28,7 +28,9 @@ record SeenListing(List<Entry> entries, boolean hasEnded, String partTarget, Lis
             long iv,
             List<Part> parts) {
         Entry withoutParts() {
-            return parts.isEmpty() ? this : new Entry(number, stretch, label, isGap, uri, range, map, key, iv, List.of());
+            return parts.isEmpty()
+                    ? this
+                    : new Entry(number, stretch, label, isGap, uri, range, map, key, iv, List.of());
         }
 
         @Override

@@ -48,7 +48,10 @@ final class StagedAudience implements AutoCloseable {
 
     void join(Set<How> habits) {
         boolean isMpd = entries.contains(DrawnEncoder.MPD) && (habits.contains(How.MPD) || entries.size() == 1);
-        String entry = entries.stream().filter(one -> one.equals(DrawnEncoder.MPD) == isMpd).findFirst().orElseThrow();
+        String entry = entries.stream()
+                .filter(one -> one.equals(DrawnEncoder.MPD) == isMpd)
+                .findFirst()
+                .orElseThrow();
         stage.strands().start("player", inHome(habits, entry)::watch);
     }
 

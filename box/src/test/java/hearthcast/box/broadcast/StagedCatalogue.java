@@ -1,5 +1,6 @@
 package hearthcast.box.broadcast;
 
+import hearthcast.BadInput;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.upload.EditionCatalogue;
@@ -25,13 +26,13 @@ final class StagedCatalogue implements EditionCatalogue {
 
     @Override
     public int begin(String name, String fingerprint, boolean inPlace) throws IOException {
-        line.toControl();
+        requireNoRemoval();
         return control.begin(false);
     }
 
     @Override
     public int beginTakeover(String name) throws IOException {
-        line.toControl();
+        requireNoRemoval();
         return control.begin(true);
     }
 
@@ -45,6 +46,23 @@ final class StagedCatalogue implements EditionCatalogue {
     public Title current(String name) throws IOException {
         line.toControl();
         return control.current();
+    }
+
+    @Override
+    public boolean isKnownToHaveEnded(int title) {
+        return control.hadNotedEnd(title, line.answeredMs);
+    }
+
+    @Override
+    public boolean isRemoved(String name) {
+        return control.wasRemovedBetween(line.startMs, line.answeredMs);
+    }
+
+    private void requireNoRemoval() throws IOException {
+        line.toControl();
+        if (isRemoved(StagedControl.NAME)) {
+            throw new BadInput("it was unpublished after this command began");
+        }
     }
 
     @Override
@@ -71,7 +89,7 @@ final class StagedCatalogue implements EditionCatalogue {
 
     @Override
     public void list(Title title, Predecessor after) throws IOException {
-        line.toControl();
+        requireNoRemoval();
         Title before = control.current();
         control.list(title, after);
         onListed.accept(before, title);

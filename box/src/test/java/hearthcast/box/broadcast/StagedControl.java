@@ -22,6 +22,11 @@ final class StagedControl {
     private final NavigableSet<Integer> drafts = new TreeSet<>();
     private final Set<Integer> takeovers = new HashSet<>();
     private final Map<Integer, Integer> standbys = new HashMap<>();
+
+    /** When each edition's end was noted, and when the name was unpublished. */
+    private final Map<Integer, Long> endsMs = new HashMap<>();
+
+    private final NavigableSet<Long> removalsMs = new TreeSet<>();
     private int nextId;
 
     /** Null if the name is not published. */
@@ -84,7 +89,21 @@ final class StagedControl {
         return drafts.remove(id);
     }
 
-    void unpublish(boolean purges) {
+    void noteEnd(long nowMs) {
+        endsMs.putIfAbsent(editions.lastKey(), nowMs);
+    }
+
+    boolean hadNotedEnd(int id, long thenMs) {
+        return endsMs.getOrDefault(id, Long.MAX_VALUE) <= thenMs;
+    }
+
+    boolean wasRemovedBetween(long afterMs, long untilMs) {
+        Long next = removalsMs.higher(afterMs);
+        return next != null && next <= untilMs;
+    }
+
+    void unpublish(boolean purges, long nowMs) {
+        removalsMs.add(nowMs);
         editions.clear();
         if (purges) {
             drafts.clear();

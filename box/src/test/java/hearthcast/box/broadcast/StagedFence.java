@@ -30,7 +30,8 @@ final class StagedFence implements EditionFence {
         int latest = StagedStore.latestTerm(keepers, title);
         if (!areAll(keepers)
                 || latest == Integer.MAX_VALUE
-                || keepers.stream().anyMatch(one -> !one.vouched.contains(title) || one.closedToClaims.contains(title))) {
+                || keepers.stream()
+                        .anyMatch(one -> !one.vouched.contains(title) || one.closedToClaims.contains(title))) {
             return null;
         }
         int term = Math.max(leastTerm, latest + 1);

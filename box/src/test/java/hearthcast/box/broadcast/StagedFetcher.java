@@ -46,7 +46,8 @@ final class StagedFetcher implements SegmentFetcher {
             return fetch(SegmentKey.onTrack(segment, title.lowest(track)), deadline, startup, false);
         }
         long key = inChannel(segment);
-        if (SegmentKey.sequence(key) < 0 || SegmentKey.sequence(key) > stage.origins().edge(SegmentKey.rendition(key))) {
+        if (SegmentKey.sequence(key) < 0
+                || SegmentKey.sequence(key) > stage.origins().edge(SegmentKey.rendition(key))) {
             return title.isPartTrack(track) ? hold(segment, deadline) : refused(Refusal.NOT_PUBLISHED);
         }
         if (isWithheld || isRefused(key)) {
@@ -84,8 +85,11 @@ final class StagedFetcher implements SegmentFetcher {
                     .filter(one -> isPublished(one.key) || stage.nowMs() >= one.untilMs)
                     .toList();
             for (Held one : due) {
-                var _ = (isPublished(one.key) ? fetch(one.key, Duration.ZERO, false, false) : refused(Refusal.NOT_PUBLISHED))
-                        .handle((part, why) -> part != null ? one.answer.complete(part) : one.answer.completeExceptionally(why));
+                var _ = (isPublished(one.key)
+                                ? fetch(one.key, Duration.ZERO, false, false)
+                                : refused(Refusal.NOT_PUBLISHED))
+                        .handle((part, why) ->
+                                part != null ? one.answer.complete(part) : one.answer.completeExceptionally(why));
             }
             held.removeAll(due);
         }
@@ -101,7 +105,9 @@ final class StagedFetcher implements SegmentFetcher {
 
     private boolean isRefused(long key) {
         return meetsFaults
-                && stage.story().during(Kind.REFUSALS, stage.nowMs()).anyMatch(one -> StagedOrigins.isOnTrackOf(one, key));
+                && stage.story()
+                        .during(Kind.REFUSALS, stage.nowMs())
+                        .anyMatch(one -> StagedOrigins.isOnTrackOf(one, key));
     }
 
     private static CompletableFuture<Fetched> refused(Refusal reason) {
@@ -127,14 +133,20 @@ final class StagedFetcher implements SegmentFetcher {
         if (channel == null || !name.startsWith(OTHER_TITLE)) {
             return name.equals(StagedControl.NAME) ? channel : null;
         }
-        return others.stream().filter(other -> other.name().equals(name)).findFirst().orElseGet(() -> {
-            others.add(new Title(FIRST_OTHER_ID + others.size(), name, channel.tracks(), true, 0, 0).withProgramme(1));
-            return others.getLast();
-        });
+        return others.stream()
+                .filter(other -> other.name().equals(name))
+                .findFirst()
+                .orElseGet(() -> {
+                    others.add(new Title(FIRST_OTHER_ID + others.size(), name, channel.tracks(), true, 0, 0)
+                            .withProgramme(1));
+                    return others.getLast();
+                });
     }
 
     private Title title(int id) {
-        return id >= FIRST_OTHER_ID ? others.get(id - FIRST_OTHER_ID) : stage.control().edition(id);
+        return id >= FIRST_OTHER_ID
+                ? others.get(id - FIRST_OTHER_ID)
+                : stage.control().edition(id);
     }
 
     private long inChannel(long key) {

@@ -82,7 +82,9 @@ final class StagedOrigins {
     TitleIndex lastIndex(int edition) {
         var last = confirmed.floorEntry(SegmentKey.of(edition, TrackLayout.INDEX_TRACK, Integer.MAX_VALUE));
         try {
-            return last == null || SegmentKey.title(last.getKey()) != edition ? null : TitleIndex.fromBytes(last.getValue());
+            return last == null || SegmentKey.title(last.getKey()) != edition
+                    ? null
+                    : TitleIndex.fromBytes(last.getValue());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -159,7 +161,8 @@ final class StagedOrigins {
         haveFailed = true;
         confirmed.forEach((key, content) -> {
             boolean isOutdated = SegmentKey.track(key) == Track.DELTAS
-                    || (SegmentKey.track(key) == TrackLayout.INDEX_TRACK && confirmed.floorKey(SegmentKey.whole(key)) != (long) key);
+                    || (SegmentKey.track(key) == TrackLayout.INDEX_TRACK
+                            && confirmed.floorKey(SegmentKey.whole(key)) != (long) key);
             if (!isOutdated && read(all, key) == null && losses.stream().noneMatch(known -> known.key == key)) {
                 losses.add(new Loss(key, content, nowMs));
             }

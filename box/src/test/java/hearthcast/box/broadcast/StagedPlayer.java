@@ -52,7 +52,8 @@ final class StagedPlayer {
             long untilMs = stage.nowMs() + (takesParts() ? Shot.PART_MS : RELOAD_EVERY_MS);
             takeTurn();
             if (habits.contains(How.PAUSES) && !ignoresLocation() && turns % TURNS_PER_HABIT == 0) {
-                stage.strands().pause(PAUSES_MS.get((turns / TURNS_PER_HABIT + PAUSES_MS.size() - 1) % PAUSES_MS.size()));
+                stage.strands()
+                        .pause(PAUSES_MS.get((turns / TURNS_PER_HABIT + PAUSES_MS.size() - 1) % PAUSES_MS.size()));
                 rules.lastListings().forEach((name, listing) -> fetchDue(name, listing, true));
             }
             stage.strands().pause(Math.max(Strands.TICK_MS, untilMs - stage.nowMs()));
@@ -113,15 +114,20 @@ final class StagedPlayer {
     /** The automatic stream takes the place of the rungs. */
     private void keepWanted(Map<String, ?> renditions) {
         boolean isOnAuto = habits.contains(How.AUTO) && renditions.containsKey("v0" + AUTO);
-        renditions.keySet().removeIf(name -> isOnAuto ? name.startsWith("v") && !name.equals("v0" + AUTO) : isAuto(name));
+        renditions
+                .keySet()
+                .removeIf(name -> isOnAuto ? name.startsWith("v") && !name.equals("v0" + AUTO) : isAuto(name));
     }
 
     private Map<String, SeenListing> reload() {
         Map<String, SeenListing> listings = new LinkedHashMap<>();
         List<String> names = List.copyOf(urls.keySet());
-        for (String name : habits.contains(How.SWITCHES) ? List.of(names.get(turns / TURNS_PER_HABIT % names.size())) : names) {
+        for (String name :
+                habits.contains(How.SWITCHES) ? List.of(names.get(turns / TURNS_PER_HABIT % names.size())) : names) {
             Answer answer = line.get(urls.get(name) + (listings.isEmpty() ? awaiting(name) : ""), "");
-            String text = ignoresLocation() && rules.isOutdated() ? null : rules.onManifest(line.agent, urls.get(name), answer);
+            String text = ignoresLocation() && rules.isOutdated()
+                    ? null
+                    : rules.onManifest(line.agent, urls.get(name), answer);
             try {
                 if (text != null && isMpd()) {
                     listings.putAll(new MpdSight(text).listings);
@@ -142,15 +148,20 @@ final class StagedPlayer {
     /** What makes a page's reload block. */
     private String awaiting(String name) {
         SeenListing last = rules.lastListings().get(name);
-        return habits.contains(How.PAGE) && last != null && last.partTarget() != null && !last.entries().isEmpty()
-                ? "&_HLS_msn=" + (last.edge() + 1) + "&_HLS_part=" + last.openParts().size()
+        return habits.contains(How.PAGE)
+                        && last != null
+                        && last.partTarget() != null
+                        && !last.entries().isEmpty()
+                ? "&_HLS_msn=" + (last.edge() + 1) + "&_HLS_part="
+                        + last.openParts().size()
                 : "";
     }
 
     private void onListing(String name, SeenListing listing) {
         if (rules.isInHome() && !rules.lastListings().containsKey(name)) {
             List<Entry> entries = listing.entries();
-            entries.subList(0, Math.max(0, entries.size() - JOINS_BEHIND)).forEach(one -> passed.add(one.withoutParts()));
+            entries.subList(0, Math.max(0, entries.size() - JOINS_BEHIND))
+                    .forEach(one -> passed.add(one.withoutParts()));
         }
         rules.onListing(name, listing);
         if (takesParts() && name.startsWith("v0") && !habits.contains(How.PAUSES) && !habits.contains(How.SWITCHES)) {

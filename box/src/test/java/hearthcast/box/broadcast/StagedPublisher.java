@@ -20,6 +20,7 @@ final class StagedPublisher {
     private static final int CHECK_EVERY_MS = 2000;
     private static final int RESTART_AFTER_MS = 2000;
     private static final int SPOOL_EVERY_MS = 1000;
+    private static final int SECOND_COPY_PATIENCE_MS = 120_000;
 
     private record Reach(EditionCatalogue catalogue, EditionStore store, EditionFence fence) implements Destination {}
 
@@ -111,16 +112,20 @@ final class StagedPublisher {
                 new StagedStore(stage, own, encoder.id),
                 new StagedFence(stage, own));
         try {
-            follow(
-                    new LiveChannel(
-                            reach,
-                            StagedControl.NAME,
-                            new Input(encoder.entryPaths(), SourceAccess.NONE),
-                            -1,
-                            standsBy,
-                            new LiveEnv(stage.strands()::now, Runnable::run),
-                            notice -> stage.log(name + ": " + notice)),
-                    reach.catalogue);
+            LiveChannel channel = new LiveChannel(
+                    reach,
+                    StagedControl.NAME,
+                    new Input(encoder.entryPaths(), SourceAccess.NONE),
+                    -1,
+                    standsBy,
+                    new LiveEnv(stage.strands()::now, Runnable::run),
+                    notice -> stage.log(name + ": " + notice));
+            follow(channel, reach.catalogue);
+            if (state == State.ENDED && awaitSecondCopies() && channel.hasPastToJoin()) {
+                state = State.PUBLISHING;
+                follow(channel, reach.catalogue);
+                var _ = awaitSecondCopies();
+            }
             return true;
         } catch (Strands.Ended _) {
             stage.strands().requireOpen();
@@ -144,13 +149,26 @@ final class StagedPublisher {
                 checkMs = stage.nowMs() + (stage.story().has(Trait.SLOW_CHECKS) ? CHECK_EVERY_MS : 0);
                 check(channel, catalogue);
             }
-            if ((stage.nowMs() - line.startMs) % SPOOL_EVERY_MS == 0 && !line.inReach().isEmpty()) {
+            if ((stage.nowMs() - line.startMs) % SPOOL_EVERY_MS == 0
+                    && !line.inReach().isEmpty()) {
                 stage.origins().sendSpool(encoder.id, stage.nowMs());
             }
             boolean isUnhindered = poll(channel) && isUnhindered();
             offer.onPoll(state == State.PUBLISHING, isUnhindered);
             stage.strands().pause(Strands.TICK_MS);
         }
+    }
+
+    /** Tells whether they came in time. */
+    private boolean awaitSecondCopies() {
+        for (int waitedMs = 0; waitedMs < SECOND_COPY_PATIENCE_MS; waitedMs += SPOOL_EVERY_MS) {
+            if (line.toAnyOrigins().size() == stage.origins().all.size()) {
+                stage.origins().sendSpool(encoder.id, stage.nowMs());
+                return true;
+            }
+            stage.strands().pause(SPOOL_EVERY_MS);
+        }
+        return false;
     }
 
     private static void check(LiveChannel channel, EditionCatalogue catalogue) {
@@ -179,6 +197,7 @@ final class StagedPublisher {
         return !line.inReach().isEmpty()
                 && !stage.isDuring(Kind.STORES)
                 && !line.wasPaused(Story.SEGMENT_MS)
-                && (line.reachesControl() || !stage.story().has(Kind.ABSENT, Kind.OUTAGE, Kind.LOSS, Kind.UNREADABLE, Kind.LAG));
+                && (line.reachesControl()
+                        || !stage.story().has(Kind.ABSENT, Kind.OUTAGE, Kind.LOSS, Kind.UNREADABLE, Kind.LAG));
     }
 }

@@ -70,6 +70,11 @@ final class StagedStore implements EditionStore {
         store(line.toOrigins(), segments);
     }
 
+    @Override
+    public void putBack(long key, byte[] content) throws IOException {
+        store(line.toOrigins(), new TreeMap<>(Map.of(key, content)));
+    }
+
     private void store(List<StagedOrigin> keepers, SequencedMap<Long, byte[]> segments) throws IOException {
         for (var segment : segments.entrySet()) {
             long key = segment.getKey();

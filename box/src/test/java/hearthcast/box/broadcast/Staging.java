@@ -3,7 +3,8 @@ package hearthcast.box.broadcast;
 import hearthcast.box.broadcast.Incident.Kind;
 
 /** What all the parts of one broadcast share. */
-record Staging(Story story, Strands strands, Shots shots, StagedControl control, StagedOrigins origins, Verdict verdict) {
+record Staging(
+        Story story, Strands strands, Shots shots, StagedControl control, StagedOrigins origins, Verdict verdict) {
     long nowMs() {
         return strands.nowMs();
     }

@@ -70,7 +70,11 @@ final class StoryDice {
         int startMs = chance(25) ? time(0, endMs * 9 / 10) : 0;
         add(Kind.START, startMs, 0, maybe(33, STANDBY));
         if (chance(40)) {
-            add(Kind.START, time(startMs, (startMs + endMs) / 2), 0, chance(60) ? Set.of(STANDBY, SPARE) : Set.of(STANDBY));
+            add(
+                    Kind.START,
+                    time(startMs, (startMs + endMs) / 2),
+                    0,
+                    chance(60) ? Set.of(STANDBY, SPARE) : Set.of(STANDBY));
             set(Trait.SPARE_LAG, 0, 0, 0, 700);
             set(Trait.SPARE_FROM, 0, 0, 15, 900);
         }
@@ -80,7 +84,8 @@ final class StoryDice {
             for (int left = isDrawn ? pick(1, 1, 2, 3) : 0; left > 0; left--) {
                 // Faults that meet are the likeliest to matter.
                 int nearMs = incidents.get(dice.nextInt(incidents.size())).atMs();
-                int atMs = chance(40) ? time(nearMs, nearMs + pick(100, 3000, 8000)) : time(startMs, endMs + reach(kind));
+                int atMs =
+                        chance(40) ? time(nearMs, nearMs + pick(100, 3000, 8000)) : time(startMs, endMs + reach(kind));
                 int ms = lasts(kind) ? time(0, pick(2000, 6000, 6000, 15_000, 40_000, longest(kind))) : 0;
                 int count = kind == Kind.KILL ? pick(0, 0, 1, 2, 3, 4) : kind == Kind.PAUSE ? dice.nextInt(16) : 0;
                 incidents.add(new Incident(kind, atMs, ms, how(kind), count));
@@ -118,7 +123,8 @@ final class StoryDice {
         List<Set<How>> choices = switch (kind) {
             case START -> List.of(maybe(60, STANDBY), maybe(40, SPARE));
             case KILL -> List.of(maybe(50, STANDBY));
-            case RESTART -> List.of(maybe(50, CLOCKED, RESUMING, APPENDING), maybe(15, ENDING), maybe(15, V0, V1, AU, SU));
+            case RESTART ->
+                List.of(maybe(50, CLOCKED, RESUMING, APPENDING), maybe(15, ENDING), maybe(15, V0, V1, AU, SU));
             case SHUTDOWN -> List.of(maybe(60, ENDING));
             case LAG, UNREADABLE -> List.of(maybe(80, V0, V1, V2, AU, SU));
             case ABSENT -> List.of(maybe(100, V1, V1, V2, AU, SU));

@@ -136,7 +136,8 @@ final class TimelineRules {
     }
 
     private void requireOrder(Placed before, Placed after) {
-        String pair = name + " has " + before.shot + " at " + before.entry.number() + ", then " + after.shot + " at " + after.entry.number();
+        String pair = name + " has " + before.shot + " at " + before.entry.number() + ", then " + after.shot + " at "
+                + after.entry.number();
         boolean isOneEncoder = before.shot.encoder.equals(after.shot.encoder);
         boolean isMarked = before.entry.stretch() != after.entry.stretch();
         long step = after.entry.number() - before.entry.number();
@@ -157,14 +158,20 @@ final class TimelineRules {
 
     /** Only where the encoder's own renditions agree. */
     private void requireInStep(Placed own, Placed twin) {
-        if (own.shot.number != twin.shot.number || own.shot.run != twin.shot.run || own.shot.breaks != twin.shot.breaks) {
+        if (own.shot.number != twin.shot.number
+                || own.shot.run != twin.shot.run
+                || own.shot.breaks != twin.shot.breaks) {
             return;
         }
         boolean areRungs = own.shot.rendition.startsWith("v") && twin.shot.rendition.startsWith("v");
         if (own.entry.stretch() != twin.entry.stretch()) {
-            stage.breach("discontinuities-apart", own.shot + " has " + own.entry.stretch() + ", " + twin.shot + " " + twin.entry.stretch());
+            stage.breach(
+                    "discontinuities-apart",
+                    own.shot + " has " + own.entry.stretch() + ", " + twin.shot + " " + twin.entry.stretch());
         } else if (own.entry.number() != twin.entry.number() && (isMpd || areRungs)) {
-            stage.breach("numbers-apart", own.shot + " is " + own.entry.number() + ", " + twin.shot + " " + twin.entry.number());
+            stage.breach(
+                    "numbers-apart",
+                    own.shot + " is " + own.entry.number() + ", " + twin.shot + " " + twin.entry.number());
         }
     }
 }

@@ -94,7 +94,8 @@ final class ViewerRules {
         } else if (answer.status() == 404 && (isOutdated() || excuses.mayHaveLeftLadder(url))) {
             isOver = true;
         } else if (!mayBeRefused(answer, null)) {
-            stage.breach("manifest-" + answer.status(), url + ": " + answer.body().strip());
+            stage.breach(
+                    "manifest-" + answer.status(), url + ": " + answer.body().strip());
         }
         return null;
     }
@@ -109,13 +110,15 @@ final class ViewerRules {
         now.forEach((period, names) -> {
             Set<String> before = byPeriod.put(period, names);
             if (before != null && !listings.keySet().containsAll(before) && !programmes.hasEnded()) {
-                stage.breach("representation-withdrawn", before.stream().sorted().toList() + " became " + listings.keySet());
+                stage.breach(
+                        "representation-withdrawn", before.stream().sorted().toList() + " became " + listings.keySet());
             }
         });
     }
 
     void onListing(String name, SeenListing listing) {
-        TimelineRules timeline = timelines.computeIfAbsent(name, _ -> new TimelineRules(stage, excuses, name, isMpd, timelines));
+        TimelineRules timeline =
+                timelines.computeIfAbsent(name, _ -> new TimelineRules(stage, excuses, name, isMpd, timelines));
         timeline.onListing(last.put(name, listing), listing, firstEdition);
         listedMs.put(name, stage.nowMs());
         if (listing.hasEnded() && !programmes.hasAnyEncoderEnded()) {
@@ -194,7 +197,8 @@ final class ViewerRules {
         boolean hasLeft = !stage.story().has(Trait.EVENT) && stage.nowMs() - listedMs.get(name) > STAYS_MS;
         boolean mayBeDenied = answer.status() == 404 && (hasLeft || isOutdated() || excuses.mayNeverCome(shot, kind));
         if (!mayBeDenied && !mayBeRefused(answer, shot)) {
-            stage.breach(kind + "-" + answer.status(), what + ": " + answer.body().strip());
+            stage.breach(
+                    kind + "-" + answer.status(), what + ": " + answer.body().strip());
         }
         return false;
     }
