@@ -16,11 +16,17 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.daemon.SegmentFiles;
+import hearthcast.origin.host.OriginProcess;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.ControlBackup;
 import hearthcast.server.control.ControlServer;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.ledger.LedgerServer;
+import hearthcast.transport.media.Signer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,6 +167,36 @@ class ReshapeTest {
         Files.writeString(dir.specFile(), added + "retired = true\n");
         run("apply --allow-silent").output();
         assertThat(cluster.control().listing().settings().spec().origins()).hasSize(1);
+    }
+
+    @Test
+    void anOriginThatOnlyTheFileListsCountsBeforeAnotherIsRetired() throws Exception {
+        cluster.control()
+                .load(List.of(new Title(0, "film", List.of(new Track(8, 1_000, 1_000, 1, Track.NONE)), false, 0, 0)));
+        ClusterSpec was = dir.spec();
+        Server added = TestCluster.builder().origins(2).build().origins().getLast();
+        String both = ClusterFile.write(new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                List.of(was.origins().getFirst(), added),
+                was.ledgers(),
+                was.controls()));
+        Files.writeString(dir.specFile(), both.replaceFirst(Pattern.quote("[[origin]]"), "$0\nretired = true"));
+        long key = SegmentKey.of(0, 0, 0);
+        new SegmentFiles(dir.dataDir(added).resolve("segments"), (_, _) -> null)
+                .write(key, Signer.of(dir.manifestSigningKey()).sign(key, new byte[1_000]));
+        for (Server witness : was.witnesses()) {
+            running.add(cluster.follow(witness));
+        }
+        FutureTask<OriginProcess> origin = new FutureTask<>(() ->
+                OriginProcess.start(ClusterDir.open(dir.path()), added, dir.dataDir(added), OriginProcess.Hooks.NONE));
+        running.add(Thread.startVirtualThread(origin)::interrupt);
+        TestCluster.eventually("it waits to be listed", () -> Replicas.isAnyRunning(dir, List.of(added)));
+
+        run("apply --stopped --allow-silent").output();
+
+        running.add(origin.get());
+        assertThat(cluster.control().listing().settings().spec().origins()).containsExactly(added);
     }
 
     @Test

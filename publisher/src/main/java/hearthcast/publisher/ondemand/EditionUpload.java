@@ -1,6 +1,7 @@
 package hearthcast.publisher.ondemand;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Sites;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.common.io.Sha256;
@@ -233,6 +234,9 @@ public final class EditionUpload {
         /** Whether enough origins hold the edition that is listed. */
         private boolean wasSafe;
 
+        /** The origins on which it last counted copies. */
+        private List<Server> holders = List.of();
+
         Job(Edition edition, String name, @Nullable Predecessor replaces) {
             this.replaces = replaces;
             this.edition = edition;
@@ -257,13 +261,10 @@ public final class EditionUpload {
                     .catalogue()
                     .settleParity(new Title(id, name, edition.tracks(), false, 0, 0)
                             .withNonce(destination.catalogue().nonce(id)));
-            send(id);
-            // A commit that fails may still have happened, so from here on nothing is discarded.
-            if (replaces == null) {
-                destination.catalogue().list(title);
-            } else {
-                destination.catalogue().list(title, replaces);
-            }
+            // A commit that fails may still have happened, so nothing is discarded for that.
+            do {
+                send(id);
+            } while (!destination.catalogue().listCounted(title, replaces, holders));
             if (current != null) {
                 FormerTops.notice(destination.store(), current, edition.manifests())
                         .ifPresent(listener::onNotice);
@@ -364,6 +365,9 @@ public final class EditionUpload {
                                 leftOut.put(origin, failures.getOrDefault(origin, "it keeps losing segments")));
                 boolean isShort = !isSafe(id, stock);
                 if (!isShort && (behind.isEmpty() || supplies == MOST_SUPPLIES)) {
+                    holders = stock.origins().stream()
+                            .filter(origin -> stock.hashes().containsKey(origin.name()))
+                            .toList();
                     leftOut.forEach((origin, why) -> listener.onLeftOut(name, origin, why));
                     return true;
                 }

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -260,23 +261,33 @@ final class ClusterCatalogue implements EditionCatalogue {
 
     @Override
     public void list(Title title) throws IOException {
-        listedVersion.accumulateAndGet(control.commit(asListed(title), null, since()), Math::max);
+        var _ = listCounted(title, null, List.of());
     }
 
     @Override
     public void list(Title title, Predecessor after) throws IOException {
-        Listing now = after.equals(Predecessor.NONE) ? listingNow() : null;
+        var _ = listCounted(title, after, List.of());
+    }
+
+    @Override
+    public boolean listCounted(Title title, @Nullable Predecessor after, List<Server> counted) throws IOException {
+        Listing now = Predecessor.NONE.equals(after) ? listingNow() : null;
         if (now != null && !now.settings().hasStamps()) {
             // A replica of 0.6.0 would refuse that, so the name is only looked at, at the last moment.
             Title current = now.titleNamed(title.name());
             if (current != null && current.id() != title.id()) {
                 throw new Superseded();
             }
-            list(title);
-            return;
+            return listCounted(title, null, counted);
         }
         try {
-            listedVersion.accumulateAndGet(control.commit(asListed(title), after, since()), Math::max);
+            OptionalLong version = control.commit(asListed(title), after, since(), counted);
+            if (version.isPresent()) {
+                listedVersion.accumulateAndGet(version.getAsLong(), Math::max);
+            } else {
+                var _ = listingNow();
+            }
+            return version.isPresent();
         } catch (BadInput refusal) {
             if (String.valueOf(refusal.getMessage()).endsWith(Predecessor.CHANGED)) {
                 throw new Superseded();

@@ -1,5 +1,6 @@
 package hearthcast.publisher.upload;
 
+import hearthcast.client.cluster.Server;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.control.Predecessor;
@@ -81,6 +82,16 @@ public interface EditionCatalogue {
 
     /** The same in place of one edition, or of {@link Predecessor#NONE}. Throws {@link Superseded} if that has changed. */
     void list(Title title, Predecessor after) throws IOException;
+
+    /** Either, for a title whose copies were counted on these origins. False, and nothing is listed, if one has been retired since. */
+    default boolean listCounted(Title title, @Nullable Predecessor after, List<Server> origins) throws IOException {
+        if (after == null) {
+            list(title);
+        } else {
+            list(title, after);
+        }
+        return true;
+    }
 
     /** Returns once players can find what has been listed. */
     default void awaitPlayers() throws IOException {}

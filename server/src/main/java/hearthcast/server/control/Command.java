@@ -13,6 +13,7 @@ import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.auth.Key;
+import hearthcast.server.directory.Keepers;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -225,8 +226,29 @@ sealed interface Command {
     /** The same, on the operator's word that the origins which it moves have stopped. */
     record ApplyMoving(ClusterSpec spec) implements Reshape {}
 
-    /** Either, unless the {@link Holdings} are no longer those that its caller has checked. */
-    record ApplyChecked(Reshape change, long holdings) implements Command {}
+    /** A change that rests on copies which its caller has found on origins. Control makes it from that change and a parameter. */
+    sealed interface OfCopies extends Command {
+        Command change();
+
+        /** Why those copies no longer do, or empty. */
+        String refusalIn(ControlState.View now);
+    }
+
+    /** Retires origins, unless the {@link Holdings} are no longer those that were checked. */
+    record ApplyChecked(Reshape change, long holdings) implements OfCopies {
+        @Override
+        public String refusalIn(ControlState.View now) {
+            return Holdings.digest(now.settings().spec(), now.pages().values()) == holdings ? "" : Holdings.CHANGED;
+        }
+    }
+
+    /** Lists a title, unless any of these {@linkplain Keepers#bits origins} has been retired since its copies there were counted. */
+    record PublishCounted(Publish change, long origins) implements OfCopies {
+        @Override
+        public String refusalIn(ControlState.View now) {
+            return (origins & ~Keepers.bits(now.settings().spec().origins())) == 0 ? "" : Holdings.RETIRED;
+        }
+    }
 
     /** The addresses of the hosts that are names. The leader looks them up, since replicas might not agree. */
     record SetLookups(Map<String, List<String>> found) implements OfSettings {

@@ -19,6 +19,7 @@ import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.isp.IspTable;
 import hearthcast.protocol.auth.Key;
+import hearthcast.server.directory.Keepers;
 import hearthcast.server.directory.Seat;
 import hearthcast.server.isp.IspPieces;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -157,9 +159,22 @@ public final class ControlClient implements AutoCloseable {
         return change(new Command.Publish(title, Optional.of(after)));
     }
 
-    /** The same with or without a predecessor, and unless the name has been removed since this {@linkplain #stampAt stamp}. */
-    public long commit(Title title, @Nullable Predecessor after, long since) throws IOException {
-        return change(new Command.Publish(title, Optional.ofNullable(after), Optional.of(since)));
+    /**
+     * The same with or without a predecessor, and unless the name has been removed since this {@linkplain #stampAt stamp}. Empty, and
+     * nothing is listed, if one of the origins on which its copies were counted has been retired.
+     */
+    public OptionalLong commit(Title title, @Nullable Predecessor after, long since, List<Server> counted)
+            throws IOException {
+        try {
+            return OptionalLong.of(noted(send(
+                    new Command.Publish(title, Optional.ofNullable(after), Optional.of(since)),
+                    "&" + ControlServer.CHECKED + "=" + Keepers.bits(counted))));
+        } catch (BadInput refusal) {
+            if (Holdings.RETIRED.equals(refusal.getMessage())) {
+                return OptionalLong.empty();
+            }
+            throw refusal;
+        }
     }
 
     /** The stamp that parts the {@link Removals} before this {@link System#nanoTime} from later ones. The listing is from after it. */

@@ -58,7 +58,7 @@ public final class ControlServer implements AutoCloseable {
     /** Another: that it signs every title again as it retires a key. Up to 0.5.0 commands missed some, and did not say this. */
     static final String SIGNS_ALL = "signs-all";
 
-    /** Another: the {@link Holdings} for which it has found copies beside the origins that it retires. */
+    /** Another: what it has checked, by which it becomes a {@link Command.OfCopies}. */
     static final String CHECKED = "checked";
 
     /** A parameter of {@link #RESUME}, in bytes a second. */
@@ -254,6 +254,12 @@ public final class ControlServer implements AutoCloseable {
             upgrade.require();
             command = new Command.ApplyChecked(change, request.number(CHECKED));
         }
+        // No origin is retired under an earlier format, but by a command of an earlier release.
+        if (command instanceof Command.Publish change
+                && request.optional(CHECKED) != null
+                && state.format() == ControlEntry.FORMAT) {
+            command = new Command.PublishCounted(change, request.number(CHECKED));
+        }
         IdQueue.Committer once = each -> log.commit(request.number("request"), each);
         return AdminReply.json(command instanceof Command.EnrolAll all ? ids.take(all, once) : once.commit(command));
     }
@@ -262,7 +268,7 @@ public final class ControlServer implements AutoCloseable {
     private void prepare(Command command, ControlState.View view) throws IOException, InterruptedException {
         if (command instanceof Command.OfRecall
                 || command instanceof Command.ApplyMoving
-                || command instanceof Command.ApplyChecked) {
+                || command instanceof Command.OfCopies) {
             throw new BadInput("only control itself gives this command");
         }
         if (command instanceof Command.Rotate(List<Rotation> all)) {

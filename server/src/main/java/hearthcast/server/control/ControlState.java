@@ -256,11 +256,14 @@ final class ControlState implements StateMachine {
             refound(refound, entry.atMs());
             return new Outcome(entry.request(), 0, 0, "");
         }
-        if (entry.command() instanceof Command.ApplyChecked(Command change, long holdings)) {
+        if (entry.command() instanceof Command.OfCopies resting) {
             View now = view;
-            return now != null && Holdings.digest(now.settings.spec(), now.pages.values()) != holdings
-                    ? new Outcome(entry.request(), now.version, 0, Holdings.CHANGED)
-                    : decide(new ControlEntry(entry.format(), entry.request(), entry.atMs(), change), isGuarded);
+            String refusal = now == null ? STARTING : resting.refusalIn(now);
+            return refusal.isEmpty()
+                    ? decide(
+                            new ControlEntry(entry.format(), entry.request(), entry.atMs(), resting.change()),
+                            isGuarded)
+                    : new Outcome(entry.request(), 0, 0, refusal);
         }
         boolean hasStamps = entry.format() >= ControlEntry.STAMPED_FORMAT;
         View unstamped = view;
@@ -276,7 +279,7 @@ final class ControlState implements StateMachine {
             long stamp = before.hasStamps() ? lastStamp + 1 : 0;
             CatalogRules catalog = new CatalogRules(titles, before, stamp, entry.format());
             if (isGuarded) {
-                new Preconditions(before, catalog, enrolled, losses).check(entry.command(), version);
+                new Preconditions(before, catalog, enrolled, losses, entry.format()).check(entry.command(), version);
             }
             long value = 0;
             switch (entry.command()) {
@@ -285,7 +288,7 @@ final class ControlState implements StateMachine {
                         Command.SetBack _,
                         Command.Refound _,
                         Command.Resume _,
-                        Command.ApplyChecked _ -> {}
+                        Command.OfCopies _ -> {}
                 case Command.Heard(List<Server> servers) ->
                     losses = losses.withUnheard(losses.unheard().stream()
                             .filter(server -> !servers.contains(server))

@@ -12,6 +12,8 @@ final class Holdings {
     static final String CHANGED =
             "titles were published, or origins changed, while copies were checked; run this again";
 
+    static final String RETIRED = "an origin has been retired since the title's copies were counted";
+
     private Holdings() {}
 
     static long digest(ClusterSpec spec, Collection<CatalogPage> pages) {

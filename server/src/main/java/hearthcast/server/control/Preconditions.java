@@ -18,7 +18,7 @@ import java.util.Set;
  * applied, since whatever a caller saw earlier can change on the way through the log. {@code migrate} skips it for stored entries,
  * which have taken effect already, so a new refusal belongs here.
  */
-record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enrolled, Losses losses) {
+record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enrolled, Losses losses, int format) {
     /** The version is that of the directory which would show the change. */
     void check(Command command, long version) {
         switch (command) {
@@ -61,8 +61,8 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
                         !on || suspended.size() <= SettingsRules.MAX_REVOKED,
                         "no more than " + SettingsRules.MAX_REVOKED + " boxes can be suspended");
             }
-            case Command.Revoke(long home, boolean _) -> checkEnrolled(home);
-            case Command.RevokeAll(List<Long> homes, boolean _) -> homes.forEach(this::checkEnrolled);
+            case Command.Revoke(long home, boolean on) -> checkRevocation(List.of(home), on);
+            case Command.RevokeAll(List<Long> homes, boolean on) -> checkRevocation(homes, on);
             default -> {}
         }
     }
@@ -74,6 +74,22 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
                 "control has lost changes, and these servers may know of " + what + ": "
                         + unheard.stream().map(Server::name).distinct().collect(joining(", "))
                         + "; start them, empty if need be, or `apply` a cluster.toml with others in their place");
+    }
+
+    private void checkRevocation(List<Long> homes, boolean on) {
+        homes.forEach(this::checkEnrolled);
+        Set<Long> revoked = settings.keys().revoked();
+        // Earlier releases refused this, and their entries must replay alike.
+        require(
+                on
+                        || format == ControlEntry.FORMAT
+                        || revoked.size()
+                                        - homes.stream()
+                                                .distinct()
+                                                .filter(revoked::contains)
+                                                .count()
+                                <= SettingsRules.MAX_REVOKED,
+                "first upgrade all three control replicas");
     }
 
     private void checkEnrolled(long home) {

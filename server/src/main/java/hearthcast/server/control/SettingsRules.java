@@ -255,7 +255,8 @@ final class SettingsRules {
         homes.forEach(old.spec()::checkHome);
         Set<Long> revoked = new LinkedHashSet<>(old.keys().revoked());
         homes.forEach(on ? revoked::add : revoked::remove);
-        require(revoked.size() <= MAX_REVOKED, "no more than " + MAX_REVOKED + " boxes can be revoked");
+        // A merge may have left more, and an undoing must then still pass.
+        require(!on || revoked.size() <= MAX_REVOKED, "no more than " + MAX_REVOKED + " boxes can be revoked");
         return old.keys().withRevoked(revoked);
     }
 

@@ -24,11 +24,12 @@ class RemovalsTest extends ControlFixture {
         var _ = isPurge ? control.purge("tv") : control.unpublish("tv");
         long since = control.stampAt(beganNs, control.listing());
 
-        assertThatThrownBy(() -> control.commit(begin("tv"), null, since)).hasMessage(Removals.refusal("tv"));
-        assertThatThrownBy(() -> control.commit(begin("tv"), Predecessor.NONE, since))
+        assertThatThrownBy(() -> control.commit(begin("tv"), null, since, List.of()))
+                .hasMessage(Removals.refusal("tv"));
+        assertThatThrownBy(() -> control.commit(begin("tv"), Predecessor.NONE, since, List.of()))
                 .hasMessage(Removals.refusal("tv"));
         assertThat(Removals.isRemoved(control.listing(), "tv", since)).isTrue();
-        control.commit(begin("radio"), null, since);
+        control.commit(begin("radio"), null, since, List.of());
         assertThat(control.listing().titles()).extracting(Title::name).containsExactly("radio");
     }
 

@@ -1,0 +1,23 @@
+# Founding control
+
+**The problem.** Three folders as `init` made them look the same at a cluster's first start and after the loss of control's disks. A tester [showed](bugs/blank_control_wipes_every_server.md) that the second founding wiped every server.
+
+**The rule.** A founding begins a history with a name of its own. No server gives up a copy from another history, and once one shows, control counts as having lost its disks.
+
+| Option | Verdict |
+|---|---|
+| Found only once all or most servers have answered without a directory | Sure, but servers start in any order, and many deployments wait for control's health before they start the rest. |
+| Ask once, and count the folders as lost if any server has a directory, as the ledger does | It leaves the operator a restore to do, though the servers hold all but the next ids. It misses servers that are down. |
+| Ask once, and merge as after a restore | Chosen. `recover` with no entry left did this already, and now shares the command `Refound`. |
+| Give each founding an era | Chosen too, for servers that are down. Those of 0.7.0 already keep a copy from an era that control has not heard, so the directory's format stays. |
+| Begin homes' serials at random, or by the calendar | It would keep ids apart even while no server is in reach. But the manual's examples use the first ids, and the calendar would hold a new fleet to 1,024 enrolments a second. |
+
+**What each does alone.** The question keeps control from enrolling anyone while a server that knows better is running. The era keeps that server's copy in every case. `BlankControlTest` has one test for each.
+
+**A wrong guess.** A late copy seemed to need only the merge that late servers get after a restore. That skips no ids, so control would have gone on giving out the first cluster's. It sets itself back instead, and so waits for all servers or for `control resume`. Commands from between stay, having the later stamps.
+
+**What remains.** A blank control that runs while no other server does is a new cluster by all that it can see. A box that enrols in that time gets an id which the first cluster may have given out. A cluster that 0.7.0 has already founded twice has two histories in era 0, and a backup of the first is not merged.
+
+## The log's formats
+
+`Upgrade` raises the log to the newest format that all three replicas report, and the state remembers it. Format 4 has foundings with eras, `Refound` and the commands that rest on origins' copies. Entries of formats 2 and 3 replay as before.
