@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -254,6 +255,104 @@ class KeptRecordingTest extends ChannelStage {
 
         assertThat(states).containsEntry(next, State.ENDED);
         assertThat(contents()).containsSubsequence(made("a", 0, 14)).endsWith("b 900 4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"top.m3u8", "top.mpd"})
+    void theMomentsBeforeEachOfTwoLeapsAreJoined(String manifest) throws Exception {
+        entry = manifest;
+        List<String> all = new ArrayList<>();
+        Set<Long> away = new HashSet<>();
+        for (int run = 0; run < 3; run++) {
+            encoder = new ScriptedEncoder(folder.resolve("run" + run), "");
+            encoder.restart("r" + run, 20 * run);
+            encoder.ladder(HIGH, LOW);
+            encoder.window = 1000;
+            encoder.isEvent = true;
+            running.clear();
+            air(6);
+            Set<Long> copied = Set.copyOf(cluster.stored.keySet());
+            for (int segment = 6; segment < 10; segment++) {
+                encode(segment, HIGH, LOW);
+            }
+            all.addAll(made("r" + run, 0, 10));
+            cluster.stored.keySet().stream().filter(key -> !copied.contains(key)).forEach(away::add);
+            cluster.isOutOfSight = run < 2 ? Set.copyOf(away)::contains : null;
+        }
+        for (int segment = 10; segment < 25; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+
+        assertThat(contents()).containsSubsequence(all);
+    }
+
+    @Test
+    void whatOnlyAnAbsentOriginsIndexNamesIsNotTrimmedMeanwhile() throws Exception {
+        air(6);
+        running.clear();
+        moveAside();
+        hideAllBut(Set.copyOf(cluster.stored.keySet()), false);
+        long page = SegmentKey.of(0, TrackLayout.ASSET_TRACK, 0);
+        cluster.stored.put(page, new byte[1]);
+
+        publisher(spare, false);
+        for (int segment = 0; segment < 20; segment++) {
+            spare.segment(segment, HIGH, LOW);
+            pass(SEGMENT_MS);
+        }
+
+        assertThat(cluster.stored).containsKey(page);
+    }
+
+    @Test
+    void aDamagedLastIndexCostsOnlyWhatItAloneListed() throws Exception {
+        air(10);
+        running.clear();
+        long last = cluster.newest(0).get(TrackLayout.INDEX_TRACK);
+        cluster.isDamaged = key -> key == last;
+
+        publisher(spare, false);
+        for (int segment = 0; segment < 20; segment++) {
+            spare.segment(segment, HIGH, LOW);
+            pass(SEGMENT_MS);
+        }
+
+        assertThat(contents()).containsSubsequence(made("a", 0, 9)).endsWith("b 900 19");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEncoderThatLackedALostSegmentIsAskedAgain(boolean ends) throws Exception {
+        air(50);
+        cluster.stored.remove(SegmentKey.of(0, TrackLayout.FIRST_MEDIA_TRACK, 1));
+        Files.delete(encoder.folder.resolve("900-1.m4s"));
+        pass(25_000);
+        encoder.write("900-1.m4s", "a 900 1");
+
+        if (ends) {
+            encoder.end(HIGH, LOW);
+        }
+        pass(ends ? 5_000 : 60_000);
+
+        assertThat(contents()).isEqualTo(made("a", 0, 50));
+    }
+
+    @Test
+    void aRerunFillsAGapWhoseBytesTheRecordingHasElsewhere() throws Exception {
+        publisher(encoder, false);
+        for (int segment = 0; segment < 8; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+            Files.deleteIfExists(encoder.folder.resolve("900-3.m4s"));
+            pass(SEGMENT_MS);
+        }
+        encoder.end(HIGH, LOW);
+        pass(20_000);
+        encoder.write("900-3.m4s", "a 900 1");
+
+        publisher(encoder, false);
+        pass(30_000);
+
+        assertThat(contents()).hasSize(8).element(3).isEqualTo("a 900 1");
     }
 
     @ParameterizedTest

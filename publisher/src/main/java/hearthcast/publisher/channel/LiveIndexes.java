@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Numbers a live title's indexes, and gives each a delta once they have grown large. */
 final class LiveIndexes {
     /** Enough that a gateway which has just heard of an index can still fetch it. */
-    private static final int KEPT = 64;
+    static final int KEPT = 64;
 
     private @Nullable IndexDeltas deltas;
     private int next;

@@ -334,7 +334,7 @@ public final class LiveStream {
         offered = last;
         clocks = index.notes().getOrDefault(IndexAge.NOTE, "");
         lateMs = IndexAge.lateMs(index);
-        prologue = Prologue.of(index) != null ? Prologue.of(index) : prologue;
+        prologue = Prologue.first(Prologue.of(index), prologue);
         pager.adopt(index);
         live.stayBehindAs(index.notes());
         live.reserveTracks(title.tracks().size());
@@ -744,6 +744,8 @@ public final class LiveStream {
                                                 .map(Pages.Span::first))
                                 .filter(key -> !keepsRoom || SegmentKey.track(key) < TrackLayout.FIRST_MEDIA_TRACK))
                 .filter(key -> !live.files.isOwed(SegmentKey.track(key)))
+                // A reunion needs that edition's own pages and segments, of which this stream knows nothing.
+                .filter(key -> prologue == null || SegmentKey.title(key) == id)
                 .forEach(key -> oldest.merge(SegmentKey.rendition(key), key, Math::min));
         for (long key : oldest.values()) {
             if (SegmentKey.sequence(key) > 0) {

@@ -67,6 +67,9 @@ final class Mending {
     private boolean needsIndex;
     private boolean hasUntold;
 
+    /** Since the last new loss. The encoder is asked again as boxes are, since a 404 or a half-written playlist may pass. */
+    private int auditsOfLoss;
+
     Mending(LiveTitle title, LiveSource source, Pager pager, Executor background) {
         this.title = title;
         this.source = source;
@@ -105,7 +108,7 @@ final class Mending {
     void beforeEnd(EditionStore store, Confirmed last, long nowMs) {
         audit = new FutureTask<>(() -> audit(store, last));
         audit.run();
-        heed(audit, nowMs);
+        heed(audit, true, nowMs);
         recall.beforeEnd();
         isUnaudited = false;
         auditMs = Long.MAX_VALUE;
@@ -124,7 +127,7 @@ final class Mending {
             background.execute(audit);
         }
         if (audit != null && audit.isDone()) {
-            heed(audit, nowMs);
+            heed(audit, false, nowMs);
         }
         if (audit == null && nowMs >= retryMs && !rounds.isRunning(this)) {
             takeTurn(nowMs);
@@ -168,7 +171,7 @@ final class Mending {
         return new Findings(edition, missing, missing.contains(last.key), needed, newest);
     }
 
-    private void heed(FutureTask<Findings> done, long nowMs) {
+    private void heed(FutureTask<Findings> done, boolean isLast, long nowMs) {
         audit = null;
         if (done.state() != Future.State.SUCCESS) {
             auditMs = nowMs + 4 * RETRY_MS;
@@ -178,9 +181,10 @@ final class Mending {
         isUnaudited = false;
         auditMs = nowMs + EVERY_MS + found.needed;
         needsIndex |= pager.forget(found.missing, found.edition) || found.lacksHead;
-        // The encoder is not asked again for what it has not had.
-        if (title.files.setLost(found.missing, found.edition)) {
-            hasUntold = true;
+        boolean isNewLoss = title.files.setLost(found.missing, found.edition);
+        hasUntold |= isNewLoss;
+        auditsOfLoss = isNewLoss ? 1 : auditsOfLoss + 1;
+        if (isNewLoss || (unread.isEmpty() && title.files.countLost() > 0 && (isLast || Recall.isDue(auditsOfLoss)))) {
             beginPass(_ -> true);
         }
         recall.onAudit(found.newest);

@@ -16,7 +16,11 @@ final class PageCache {
     private final Map<Long, byte[]> pages = new HashMap<>();
 
     /** A head, and those of its pages that an origin in reach has, as they are stored. */
-    record Packed(TitleIndex head, int edition, Map<Long, byte[]> pages) {
+    record Packed(TitleIndex head, int edition, Map<Long, byte[]> pages, boolean isLast) {
+        Packed asEarlier() {
+            return new Packed(head, edition, pages, false);
+        }
+
         boolean isWhole() {
             return head.pages().pieces().allMatch(page -> pages.containsKey(page.key(edition)));
         }
@@ -46,6 +50,6 @@ final class PageCache {
                 }
             }
         }
-        return new Packed(head, edition, Map.copyOf(pages));
+        return new Packed(head, edition, Map.copyOf(pages), true);
     }
 }

@@ -46,6 +46,14 @@ record Prologue(int edition, Kind kind, @Nullable Beginning beginning) {
                 : null;
     }
 
+    /**
+     * Which to await, if a publisher leaps from an index that has one already. The later one leads on to the earlier, which its edition's
+     * indexes name. Only a whole past is worth too much to wait behind it.
+     */
+    static @Nullable Prologue first(@Nullable Prologue earlier, @Nullable Prologue later) {
+        return later != null && (earlier == null || earlier.kind == Kind.READ_IN_PART) ? later : earlier;
+    }
+
     /** Most often a keeper that is away has nothing more, so a publisher does not stay for that after the end. */
     boolean isWorthStayingFor(EditionFence fence) {
         return kind != Kind.READ_IN_PART || isInReach(edition, fence);

@@ -47,12 +47,16 @@ final class Recall {
         if (!isBusy()) {
             audits.keySet().removeIf(key -> !title.files.boxesMayRestore(key));
             for (long key : wanted()) {
-                int nth = audits.merge(key, 1, Integer::sum);
-                if (Integer.bitCount(nth) == 1 || nth % LONGEST_PAUSE == 0) {
+                if (isDue(audits.merge(key, 1, Integer::sum))) {
                     unasked.add(key);
                 }
             }
         }
+    }
+
+    /** Whether something is asked for that so many audits have found lost. */
+    static boolean isDue(int nthAudit) {
+        return Integer.bitCount(nthAudit) == 1 || nthAudit % LONGEST_PAUSE == 0;
     }
 
     /** All that is still lost is asked for once more, after what the pass under way has left. */

@@ -57,6 +57,12 @@ final class Recording {
     private final NavigableMap<Long, Mark> ofTop = new TreeMap<>();
 
     private final Map<Long, Mark> metAt = new HashMap<>();
+
+    /** How many segments its playlists have, where one that is repeated counts each time, and a gap does not. */
+    private long filled;
+
+    private boolean hasGaps;
+
     private final boolean hasEnded;
     private final boolean hasLeapt;
     private final @Nullable Prologue prologue;
@@ -83,6 +89,8 @@ final class Recording {
                         .forEach(file -> segments.computeIfAbsent(file.path(), _ -> new HashMap<>())
                                 .put(file.offset(), file.length()));
                 noteKeysAndMaps(playlist);
+                hasGaps |= playlist.has("EXT-X-GAP");
+                filled += playlist.segments().stream().filter(one -> !one.optional()).count();
             }
         });
         for (var entry : index.files().entrySet()) {
@@ -202,7 +210,7 @@ final class Recording {
         for (int id : keys.stream().map(SegmentKey::title).distinct().toList()) {
             held.addAll(store.stock(id));
         }
-        return !held.containsAll(keys) || met.size() > listed.size();
+        return !held.containsAll(keys) || met.size() > listed.size() || (hasGaps && metAt.size() > filled);
     }
 
     /** Whether the other has all that this one lists, with the same keys and maps. */

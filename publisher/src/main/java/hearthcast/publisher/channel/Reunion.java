@@ -3,6 +3,8 @@ package hearthcast.publisher.channel;
 import hearthcast.BadInput;
 import hearthcast.client.index.Pages;
 import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.dash.DashJoint;
 import hearthcast.publisher.hls.HlsJoint;
@@ -55,7 +57,7 @@ final class Reunion {
     private record Sighting(
             int id, @Nullable Title edition, PageCache.@Nullable Packed index, boolean haveAllAnswered) {
         boolean isWhole() {
-            return index != null && index.isWhole();
+            return index != null && index.isWhole() && index.isLast();
         }
     }
 
@@ -184,7 +186,20 @@ final class Reunion {
                 .orElse(null);
         boolean haveAllAnswered = destination.fence().areKeepersInReach(id);
         return new Sighting(
-                id, edition, pages.read(destination, destination.store().newest(id)), haveAllAnswered);
+                id, edition, readLastSound(id, haveAllAnswered), haveAllAnswered);
+    }
+
+    /** If every keeper's copy of the last index is damaged, an earlier one has nearly as much. */
+    private PageCache.@Nullable Packed readLastSound(int id, boolean haveAllAnswered) throws IOException {
+        Map<Integer, Long> newest = destination.store().newest(id);
+        PageCache.Packed index = pages.read(destination, newest);
+        int last = SegmentKey.sequence(newest.getOrDefault(TrackLayout.INDEX_TRACK, 0L));
+        for (int back = 1; index == null && haveAllAnswered && back <= Math.min(last, LiveIndexes.KEPT); back++) {
+            long key = SegmentKey.of(id, TrackLayout.INDEX_TRACK, last - back);
+            PageCache.Packed earlier = pages.read(destination, Map.of(TrackLayout.INDEX_TRACK, key));
+            index = earlier == null ? null : earlier.asEarlier();
+        }
+        return index;
     }
 
     private Outcome settle(LiveTitle live, int edition, TitleIndex present, Sighting seen) throws IOException {
@@ -198,7 +213,7 @@ final class Reunion {
             return Outcome.NOTHING;
         }
         if (!seen.isWhole()) {
-            notices.accept("No origin has a page of " + name + "'s past any more, so its segments are left out");
+            notices.accept("Origins have lost a part of the index of " + name + "'s past, whose segments are left out");
         }
         Prologue.Beginning beginning = Objects.requireNonNull(awaited.beginning());
         EditionStore store = destination.store();

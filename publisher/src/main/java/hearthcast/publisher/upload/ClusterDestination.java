@@ -9,6 +9,7 @@ import hearthcast.transport.media.Signer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A running cluster: segments go to its origins, and titles to its control replicas. */
 public final class ClusterDestination implements Destination, AutoCloseable {
@@ -24,6 +25,7 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     private final ClusterStore store;
     private final ClusterFence fence;
     private final Thread follower;
+    private volatile @Nullable String unresumed;
 
     public ClusterDestination(ClusterDir cluster, ControlClient control) {
         var _ = Signer.of(cluster.manifestSigningKey());
@@ -51,8 +53,17 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         return fence;
     }
 
-    /** Sends the segments of this channel that an earlier run left with too few copies. */
+    /** Sends the segments of this channel that an earlier run left with too few copies. After a failure it keeps trying by itself. */
     public void resume(String name) throws IOException {
+        try {
+            sendSpool(name);
+        } catch (IOException e) {
+            unresumed = name;
+            throw e;
+        }
+    }
+
+    private void sendSpool(String name) throws IOException {
         if (origins.hasSpooled()) {
             Listing now = catalogue.listingNow();
             Title last = now.titleNamed(name);
@@ -121,6 +132,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
             try {
                 Thread.sleep(FOLLOW_EVERY);
                 catalogue.listingNow();
+                String name = unresumed;
+                if (name != null) {
+                    sendSpool(name);
+                    unresumed = null;
+                }
             } catch (IOException | BadInput _) {
                 // The origins stay as they are while control is out of reach.
             } catch (InterruptedException closing) {
