@@ -102,6 +102,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A live event's past: pages, and two starts](pages.md)
 - [A past that is only away](prologue.md)
 - [Getting lost segments back from boxes](recall.md)
+- [One gate for every live edition](listing-gate.md)
+- [No earlier publisher undoes a removal](removals.md)
+- [What is left when a page is lost](salvage.md)
 - [Sealing an event's past](sealed-past.md)
 - [Hours and a budget for filling](filling.md)
 - [The publisher's packages](publisher-packages.md)

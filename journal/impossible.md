@@ -37,9 +37,9 @@ Their last narrowing and these arguments are by one model. A second read them, a
 
 ### Segments that only lost disks had
 
-**Narrowed:** [the publisher now asks boxes](recall.md). **Left:** a segment that no origin, encoder or box gives while its publisher runs. Bytes cannot be made from a checksum, and another encoder's are not the same.
+**Narrowed:** [the publisher now asks boxes](recall.md). **Left:** a segment that no origin, encoder or box gives to its publisher, or to a rerun. Bytes cannot be made from a checksum, and another encoder's are not the same.
 It stays listed, since a disk that is lost and one that is late look alike for any length of time.
-That covers only a segment of which no copy is left. A box that has it after the publisher's end, or where only device tokens enrol is untried, and not impossible.
+That covers only a segment of which no copy is left. Asking a box where only device tokens enrol is untried, and not impossible.
 **Guaranteed:** it is refused, no other bytes take its place, the rest ends in time, and the publisher and the origins' health say what is missing (`LostPastTest.boxesThatHangOrHaveOtherBytesCostNothingMore`).
 
 ### A message that passes for ciphertext

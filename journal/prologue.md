@@ -51,7 +51,7 @@ In one run with dash.js, a watcher played 20.5 s of the 21 around a join, and th
 
 - Those who watched the earlier programme have to reload, since its numbers are unknown. A standby therefore still waits 30 s first.
 - The join is a leap, with its costs: ffmpeg and VLC stay in their period of an MPD, and watchers can go back only after loading again.
-- A page that every keeper has lost, while no publisher had it in memory, loses the whole prologue.
+- A page that every keeper has lost, while no publisher had it in memory, lost the whole prologue up to 0.7.0. It now [costs its own segments](salvage.md).
 
 ## Details, as of 0.7.0
 

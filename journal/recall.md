@@ -32,9 +32,17 @@ Seven cases in `LostPastTest` failed without it. In `lost_disks_take_what_boxes_
 Before, the origins were still unhealthy after 120 s. Now the recording had all 125 moments with every box killed. That is one run each, in one region.
 Three more cases, with boxes that return after 2 or 12 minutes or just before the end, failed with three tries. They are in virtual time only.
 
+## After the end
+
+A rerun on a finished recording now does the same (`Restoration`). Replacing the recording would need an encoder that has all of it, and a further edition would need a new index. So each segment goes back under its own key, by the
+route that origins use for copies. That needs no term, since the bytes are those that were signed. `Mending` puts back in place only its own edition's segments, so a recording in several editions gets one mending for each.
+
+Matching the encoder's segments by checksum alone was the first plan, and was dropped unbuilt. With segments of one size, 5,000 lost among 20,000 would meet a false CRC-32C once in fifty runs. `Mending` also compares names.
+A rerun gives an edition up after two passes that bring nothing, or 30 s without a segment.
+
 ## What is left
 
-- It needs a publisher that still runs, and control, to enrol. A cluster that takes only device tokens refuses that viewer, and the publisher says so.
+- It needs a publisher, and control, to enrol. A cluster that takes only device tokens refuses that viewer, and the publisher says so.
 - A miss takes up to 6 s for each region, so a long past that no box has is searched slowly, and the end does not wait for that.
 - Keys never go through peers.
 - The viewer's refusals count as any home's.

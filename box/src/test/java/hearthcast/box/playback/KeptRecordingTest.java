@@ -20,6 +20,7 @@ import hearthcast.publisher.read.Playlist;
 import hearthcast.publisher.read.PublishedNames;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,6 +68,28 @@ class KeptRecordingTest extends ChannelStage {
 
         assertThatThrownBy(() -> pass(20_000)).isInstanceOf(BadInput.class).hasMessageContaining("unpublish it first");
         assertThat(contents()).isEqualTo(recorded).contains("a 900 0", "b 900 11");
+    }
+
+    /** One that finished before the recording began, or after its end, has another event. */
+    @ParameterizedTest
+    @CsvSource({"top.m3u8,5,true", "top.mpd,5,true", "top.m3u8,-5,false", "top.m3u8,60,false"})
+    void norDoesASpareThatStoppedWhileItWasOnAir(String manifest, int stoppedS, boolean stays) throws Exception {
+        entry = manifest;
+        cluster.onAirSinceMs = START.toEpochMilli();
+        air(10);
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        spare.segment(0, HIGH, LOW);
+        spare.end(HIGH, LOW);
+        for (String file : List.of("900-0.m4s", "300-0.m4s")) {
+            Files.setLastModifiedTime(spare.folder.resolve(file), FileTime.from(START.plusSeconds(stoppedS)));
+        }
+
+        publisher(spare, false);
+
+        assertThat(catchThrowableOfType(BadInput.class, () -> pass(20_000)) != null)
+                .isEqualTo(stays);
+        assertThat(contents()).isEqualTo(stays ? made("a", 0, 10) : made("b", 0, 1));
     }
 
     @ParameterizedTest
@@ -276,7 +299,9 @@ class KeptRecordingTest extends ChannelStage {
                 encode(segment, HIGH, LOW);
             }
             all.addAll(made("r" + run, 0, 10));
-            cluster.stored.keySet().stream().filter(key -> !copied.contains(key)).forEach(away::add);
+            cluster.stored.keySet().stream()
+                    .filter(key -> !copied.contains(key))
+                    .forEach(away::add);
             cluster.isOutOfSight = run < 2 ? Set.copyOf(away)::contains : null;
         }
         for (int segment = 10; segment < 25; segment++) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 record ListingGate(Destination destination, String name) {
     /** What a publisher has found out about its edition. */
     enum Ground {
-        /** Its encoder has made a segment since the channel ended, or has nothing in common with the recording. */
+        /** Its encoder has made a segment since the channel ended, or shares neither pictures nor time with the recording. */
         ANOTHER_EVENT,
         /** It has all of the recording that it names as its predecessor. */
         CONTAINS_RECORDING,

@@ -12,6 +12,7 @@ import hearthcast.publisher.live.LiveTrack;
 import hearthcast.publisher.live.Watched;
 import hearthcast.publisher.read.Mpd;
 import hearthcast.publisher.read.Reference;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -141,6 +142,18 @@ final class LiveSource {
 
     Stream<Reference> files() {
         return manifests.values().stream().flatMap(LiveManifest::files);
+    }
+
+    /** The date of the last segment that it lists, or 0 if the source does not tell. */
+    long lastWrittenMs() {
+        try {
+            return files().filter(file -> file.kind() == Reference.Kind.SEGMENT)
+                    .reduce((_, later) -> later)
+                    .map(file -> title.source.stat(file).modifiedMs())
+                    .orElse(0L);
+        } catch (BadInput | UncheckedIOException _) {
+            return 0;
+        }
     }
 
     List<LiveTrack> tracks() {

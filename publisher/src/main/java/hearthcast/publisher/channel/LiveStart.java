@@ -56,6 +56,7 @@ final class LiveStart {
 
     private @Nullable Restoration restoration;
     private boolean hasRestoredPages;
+    private @Nullable Boolean ranBeside;
 
     /** The recording that it has repeated, once the encoder turns out to have all of that and more. */
     private @Nullable Recording lacking;
@@ -97,6 +98,7 @@ final class LiveStart {
             hasSoughtRecording = true;
         }
         Recording last = recording;
+        ranBeside = stream.source().hasEnded() ? ranBeside : null;
         if (last == null) {
             return false;
         }
@@ -130,7 +132,7 @@ final class LiveStart {
             throw new IOException("some of the encoder's files cannot be read, so it may have the event that " + name
                     + " has recorded. Run this again once they can, or unpublish it to start afresh.");
         }
-        if (finishesEvent ? !last.hasEnded() : !last.sharesPictures()) {
+        if (finishesEvent ? !last.hasEnded() : !last.sharesPictures() && !ranBeside(last)) {
             otherEvent = last.hasEnded() ? last.edition() : -1;
             return false;
         }
@@ -144,11 +146,22 @@ final class LiveStart {
             return false;
         }
         if (!restore(last, nowMs).isBusy() && (!finishesEvent || last.differsEarlier())) {
-            throw new BadInput("the encoder has some of " + name + "'s recording, but others "
-                    + (finishesEvent ? "before its last segment" : "in place of its end")
+            throw new BadInput("the encoder may have the event that " + name + " has recorded, but with other segments"
+                    + (finishesEvent ? " before its last" : " at its end")
                     + ". To replace the recording, unpublish it first.");
         }
         return true;
+    }
+
+    /** Whether the encoder stopped while this finished recording was on air, as a spare does. Its bytes say nothing of that. */
+    private boolean ranBeside(Recording last) throws IOException {
+        if (ranBeside == null) {
+            long stoppedMs = stream.source().lastWrittenMs();
+            ranBeside = last.hasEnded()
+                    && stoppedMs <= last.index().writtenMs()
+                    && stoppedMs >= destination.catalogue().onAirSinceMs(name);
+        }
+        return ranBeside;
     }
 
     private Restoration restore(Recording last, long nowMs) throws IOException {
@@ -304,6 +317,7 @@ final class LiveStart {
         otherEvent = -1;
         doubt = null;
         restoration = null;
+        ranBeside = null;
         stream = streams.get();
     }
 

@@ -90,7 +90,9 @@ final class Recording {
                                 .put(file.offset(), file.length()));
                 noteKeysAndMaps(playlist);
                 hasGaps |= playlist.has("EXT-X-GAP");
-                filled += playlist.segments().stream().filter(one -> !one.optional()).count();
+                filled += playlist.segments().stream()
+                        .filter(one -> !one.optional())
+                        .count();
             }
         });
         for (var entry : index.files().entrySet()) {

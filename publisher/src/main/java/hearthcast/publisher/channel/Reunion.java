@@ -185,8 +185,7 @@ final class Reunion {
                 .findFirst()
                 .orElse(null);
         boolean haveAllAnswered = destination.fence().areKeepersInReach(id);
-        return new Sighting(
-                id, edition, readLastSound(id, haveAllAnswered), haveAllAnswered);
+        return new Sighting(id, edition, readLastSound(id, haveAllAnswered), haveAllAnswered);
     }
 
     /** If every keeper's copy of the last index is damaged, an earlier one has nearly as much. */

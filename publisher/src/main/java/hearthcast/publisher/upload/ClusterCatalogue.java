@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's control replicas, and what this publisher knows of its editions there. */
@@ -210,6 +211,18 @@ final class ClusterCatalogue implements EditionCatalogue {
     public boolean isKnownToHaveEnded(int title) {
         Listing last = control.lastListing();
         return last != null && last.isKnownToHaveEnded(title);
+    }
+
+    @Override
+    public long onAirSinceMs(String name) throws IOException {
+        Listing now = listingNow();
+        List<Title> editions = now.editionsOf(name);
+        return editions.stream()
+                .filter(edition -> edition.programme() == editions.getLast().programme())
+                .flatMap(edition -> Stream.ofNullable(now.publication(edition.id())))
+                .mapToLong(Publication::atMs)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     @Override

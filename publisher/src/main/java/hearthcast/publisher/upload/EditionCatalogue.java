@@ -55,6 +55,11 @@ public interface EditionCatalogue {
         return false;
     }
 
+    /** When the programme that this name leads to went on air, as far back as its editions are kept. By control's calendar. */
+    default long onAirSinceMs(String name) throws IOException {
+        return Long.MAX_VALUE;
+    }
+
     /** Whether this name has been unpublished or purged since this publisher began, by control's last word. It can then list it no more. */
     default boolean isRemoved(String name) {
         return false;

@@ -54,6 +54,7 @@ final class ChangingOrigins implements AutoCloseable {
 
     private static final String BEHIND = "127.0.0.2";
 
+    final TestCluster cluster;
     final ClusterDir dir;
     final ControlClient control;
 
@@ -79,7 +80,7 @@ final class ChangingOrigins implements AutoCloseable {
         while (added < origins) {
             members.add(added++);
         }
-        TestCluster cluster = resources.add(new TestCluster(folder.resolve("cluster"), specNow()));
+        cluster = resources.add(new TestCluster(folder.resolve("cluster"), specNow()));
         dir = cluster.dir();
         control = cluster.control();
         admin = resources.add(AdminClient.operator(dir));

@@ -2,6 +2,7 @@ package hearthcast.origin.host;
 
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.admin.AdminClient;
@@ -12,6 +13,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.upload.ClusterDestination;
 import hearthcast.publisher.upload.OriginClient;
 import hearthcast.publisher.upload.Spool;
+import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.TestCluster;
 import hearthcast.transport.media.Signer;
 import hearthcast.transport.media.TestSegments;
@@ -52,6 +54,29 @@ class SecondCopiesTest {
                         .isZero();
                 assertThat(origins.fewestCopies()).isEqualTo(2);
                 eventually("its folder is empty", () -> !again.hasSpooled());
+            }
+        }
+    }
+
+    @Test
+    void aRunThatBeginsWithoutControlDeliversItOnceThatIsBack() throws Exception {
+        try (ChangingOrigins origins = new ChangingOrigins(folder, 2)) {
+            origins.takeOver();
+            origins.heal();
+            origins.stop(1);
+            try (OriginClient first = origins.publisher()) {
+                origins.record(first, true);
+            }
+            origins.swapDisk(0);
+            origins.start(1);
+            origins.cluster.stopControl();
+
+            try (ControlClient control = new ControlClient(origins.dir, Duration.ZERO);
+                    ClusterDestination again = new ClusterDestination(origins.dir, control)) {
+                assertThatIOException().isThrownBy(() -> again.resume("tv"));
+                origins.cluster.startControl();
+
+                eventually("both have it", () -> origins.fewestCopies() == 2);
             }
         }
     }
