@@ -19,7 +19,7 @@ public final class Removals {
         return "'" + name + "' was unpublished after this command began; run it again to publish it anew";
     }
 
-    /** @param since from {@link ControlClient#stampAt} */
+    /** Whether the name has a tombstone after this {@linkplain ControlClient#stampAt stamp}. */
     public static boolean isRemoved(Listing listing, String name, long since) {
         return isRemoved(
                 what -> listing.pagesByNumber()
