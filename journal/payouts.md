@@ -54,6 +54,8 @@ Until it is reconciled the ledger closes nothing, and notes each receipt. While 
 
 ## Details, as of 0.7.0
 
+[Groups that are restored apart](ledger-groups.md) have changed some of this since.
+
 Repeating `close` only finishes an interrupted close. Several at once take turns, each waiting up to ten minutes. A name that differs from an earlier one only in case is refused.
 
 Ledger commands refuse a `cluster.toml` that lacks one of the cluster's groups. `close` and `backup` reconcile by themselves if `latest.backup` has a period that the backup lacks, and the folder lacks none that the first group has closed.

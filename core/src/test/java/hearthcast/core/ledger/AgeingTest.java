@@ -174,6 +174,29 @@ class AgeingTest {
         assertThat(claim(term(28, true), 1).isFresh()).isTrue();
     }
 
+    /** The two closes differ in what they paid of a start that both have forgotten, and remember the same of it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRestoreChangesNoPayForAStartThatTheLastCloseHadForgotten(int paidLease) {
+        claim(term(1, false), 0);
+        Accounts backup = EarlierRelease.copy(accounts);
+        claim(term(1, false), paidLease);
+        for (int day = 2; day <= 20; day++) {
+            age(Duration.ofDays(1));
+            claim(term(day, false), 0);
+        }
+        accounts.close(new Periods.Closed("one", 0, 1), 0);
+        assertThat(claim(term(1, false), 2)).isEqualTo(Outcome.TOO_OLD);
+        Accounts latest = accounts;
+
+        accounts = backup.doubted(false, false);
+        assertThat(claim(term(1, false), 2).isFresh()).isTrue();
+        EarlierRelease.apply(accounts, LedgerEntry.adopting(latest.scan().next(), 1, 1));
+
+        assertThat(accounts.balance(10)).isEqualTo(latest.balance(10));
+        assertThat(accounts.open()).isEmpty();
+    }
+
     /** 0.6.0 stamped them with a count of receipts, which says nothing of their age. */
     @ParameterizedTest
     @ValueSource(longs = {0, 1L << 30, 1L << 37, (1L << 38) - 1})
