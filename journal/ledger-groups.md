@@ -21,7 +21,7 @@ The first group still begins a close, since two at once need one place to meet. 
 `PayoutHistoriesTest` runs the real commands over real accounts in memory: three groups, two cluster folders, restores of any groups, commands cut short at any call, and cut files.
 Each lease has a box of its own, so the oracle is exact. No lease is paid twice, a period that is called closed has all that was acknowledged before, and a truthful operator can always close again.
 
-On the code of 0.7.0, 10 of 150 seeds failed. One paid a lease twice, and one lost seven. The other eight ended in a refusal, mostly because the test's own spare copy of `payouts/` took cut files.
+On the code of 0.7.0, 8 of 150 seeds failed. One paid a lease twice, one lost seven, and six ended in a refusal that the truth could not lift.
 
 ## What else it changed
 

@@ -70,7 +70,7 @@ class PayoutHistoriesTest {
     }
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("histories", 150));
+        return LongStream.range(0, 150);
     }
 
     @ParameterizedTest
