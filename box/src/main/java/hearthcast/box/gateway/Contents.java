@@ -104,15 +104,18 @@ final class Contents {
         return listedIn(path, index.playlists().getOrDefault(path, ""));
     }
 
-    /** @param text some or all of that playlist's segments */
+    /** Its segments, and then their keys and maps. {@code text} is some or all of that playlist. */
     static List<Listed> listedIn(String path, String text) {
         List<Listed> files = new ArrayList<>();
+        List<Listed> tags = new ArrayList<>();
         boolean isGap = false;
         long end = 0;
         for (PlaylistLine line : PlaylistLine.split(text)) {
             String file = line.isUri() ? Rungs.resolve(path, line.text()) : "";
             if (!file.isEmpty()) {
                 files.add(new Listed(file, isGap, end));
+            } else if (line.tag().matches("EXT-X-(KEY|MAP)") && line.uri() != null) {
+                tags.add(new Listed(Rungs.resolve(path, line.uri()), false, 0));
             }
             isGap = !line.isUri() && (isGap || line.tag().equals("EXT-X-GAP"));
             if (line.tag().equals("EXT-X-BYTERANGE")) {
@@ -120,6 +123,7 @@ final class Contents {
             }
             end = line.isUri() ? 0 : end;
         }
+        files.addAll(tags);
         return files;
     }
 

@@ -136,7 +136,7 @@ public final class LiveDash implements LiveManifest {
 
     @Override
     public boolean wroteAdopted() {
-        return timeline.continuesAdopted();
+        return timeline.wroteAdopted();
     }
 
     @Override

@@ -78,7 +78,7 @@ final class LiveLane {
     /** Those that have had a file of their own run, each with that run's start. */
     private final SequencedSet<Dating> written = new LinkedHashSet<>();
 
-    private long readMs = Long.MAX_VALUE;
+    private long readMs = Long.MIN_VALUE;
     private long failingMs = Long.MAX_VALUE;
 
     LiveLane(LiveTitle title, LiveTrack track, Representation first) {
@@ -122,7 +122,7 @@ final class LiveLane {
 
     /**
      * Null while the segments wait for their initialisation segment. Like a segment, that is given up once a later period
-     * can be read. After a pause it is read again, since an encoder may restart on the same timeline.
+     * can be read. After a pause or a takeover it is read again, since an encoder may restart on the same timeline.
      */
     private @Nullable Read initialize(Part part, List<Ready> ready, boolean isOutrun, long nowMs) {
         Reference file = part.initialization;

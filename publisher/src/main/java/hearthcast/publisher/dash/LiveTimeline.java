@@ -73,6 +73,7 @@ final class LiveTimeline {
 
     private boolean isSplicing;
     private boolean continuesAdopted;
+    private boolean wroteAdopted;
     private boolean leaps;
 
     /** @param roomMs how long before the first encoder's the players' timeline starts */
@@ -95,9 +96,14 @@ final class LiveTimeline {
         return sources.computeIfAbsent(period.key(), _ -> new SourcePeriod(run, floorMs));
     }
 
-    /** Whether this encoder wrote the last segments that players got from another publisher. */
+    /** Whether this encoder has the last segments that players got from another publisher. */
     boolean continuesAdopted() {
         return continuesAdopted;
+    }
+
+    /** Whether it also has those before them. */
+    boolean wroteAdopted() {
+        return wroteAdopted;
     }
 
     /** Players may have had more than was adopted, so the first run begins with its newest segment, under a distant id. */
@@ -403,7 +409,7 @@ final class LiveTimeline {
             return Math.abs(laterMs) <= SAME_START_MS;
         }
         boolean sameKey = mpd.byPeriod().containsKey(key);
-        for (Representation one : mpd.timed()) {
+        for (Representation one : witnesses(mpd, last)) {
             Series series = last.series.get(one.key());
             boolean mayBeIt = sameKey
                     ? one.period().key().equals(key)
@@ -458,7 +464,7 @@ final class LiveTimeline {
             boolean isLast = period == players.periods().getLast();
             // An ad may be in the window twice.
             long expectedMs = period.startMs + players.startMs() - edge.startMs();
-            for (Representation one : read.timed().stream()
+            for (Representation one : witnesses(read, period).stream()
                     .sorted(Comparator.comparingLong(
                             one -> Math.abs(one.period().startMs() - expectedMs)))
                     .toList()) {
@@ -477,11 +483,32 @@ final class LiveTimeline {
                     break;
                 }
             }
-            if (sources.isEmpty()) {
-                break;
+            if (sources.values().stream().noneMatch(source -> source.carrier == period)) {
+                // Both encoders may have the same ad, and other pictures before it.
+                wroteAdopted = !isLast
+                        && (players.periods().getLast().isSpliced
+                                || witnesses(read, period).stream().noneMatch(one -> contradicts(one, period)));
+                return !isLast;
             }
         }
-        return !sources.isEmpty();
+        wroteAdopted = !sources.isEmpty();
+        return wroteAdopted;
+    }
+
+    /** Whether it lists other bytes for the period's newest segment. */
+    private boolean contradicts(Representation one, LivePeriod period) {
+        Series series = period.series.get(one.key());
+        boolean isThere = series != null && Math.abs(startOf(one, series) + shiftMs - period.startMs) <= SAME_START_MS;
+        Slot slot = series == null || !isThere ? null : newestIn(one, series);
+        return series != null && slot != null && !isNewest(one, slot, series);
+    }
+
+    /** Those whose bytes tell who made the period: its pictures, if it has any. Two encoders or runs may have the same sound or subtitles. */
+    private static List<Representation> witnesses(Mpd mpd, LivePeriod period) {
+        boolean hasPictures = period.playedTypes().contains("video");
+        return mpd.paced().stream()
+                .filter(one -> !hasPictures || one.type().equals("video"))
+                .toList();
     }
 
     private void resume(LivePeriod period, Representation one, Series found) {

@@ -1,8 +1,10 @@
 package hearthcast.publisher.hls;
 
+import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.read.Rendition.Segment;
 import java.time.InstantSource;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When an encoder made the segments of one playlist, by the publisher's calendar. A segment may be taken long after that, and the
@@ -17,7 +19,14 @@ final class EncoderTime {
     /** When the playlist could last be read. */
     private long lookedMs;
 
+    /** How much of the newest listing comes after the adopted index. */
     private long missedMs;
+
+    private boolean goesToEdge = true;
+
+    /** Whether {@link #madeMs} was known for the first listing. Otherwise that may have been a segment old. */
+    private boolean isExact;
+
     private boolean hasListed;
 
     EncoderTime(InstantSource calendar) {
@@ -27,6 +36,7 @@ final class EncoderTime {
     /** @param missed zero if players are to go on at the edge */
     void adopt(long missed, long atMs) {
         missedMs = missed;
+        goesToEdge = missed == 0;
         madeMs = atMs - missed;
     }
 
@@ -35,23 +45,47 @@ final class EncoderTime {
         lookedMs = calendar.millis();
     }
 
-    /** @param fresh those that follow the newest so far without a break, as far as that is known */
-    void onListed(List<Segment> fresh, boolean follows) {
+    /**
+     * @param fresh those that follow the newest so far without a break, as far as that is known
+     * @param writtenMs the playlist's date if it is a file on this machine, and otherwise 0
+     */
+    void onListed(List<Segment> fresh, boolean follows, long writtenMs, boolean isEnded) {
         long nowMs = calendar.millis();
         long freshMs = durationMs(fresh);
-        if (missedMs > 0) {
-            // Another encoder's edge has moved on since the adoption.
-            missedMs = hasListed ? missedMs + freshMs : Math.max(missedMs, nowMs - madeMs);
+        long lastMs = fresh.isEmpty() ? 0 : fresh.getLast().durationMs();
+        long stillMs = 0;
+        if (!hasListed) {
+            // A file system may have a calendar of its own, so its date has to fit.
+            long mostMs = lastMs * 3 / 2 + (isEnded && !goesToEdge ? nowMs - madeMs : 0);
+            isExact = writtenMs <= nowMs && nowMs - writtenMs <= mostMs;
+            stillMs = isExact ? nowMs - writtenMs : 0;
         }
-        boolean sawThemCome =
-                !fresh.isEmpty() && nowMs - lookedMs <= fresh.getLast().durationMs();
-        madeMs = follows && !sawThemCome ? Math.min(nowMs, madeMs + freshMs) : nowMs;
+        // Another encoder's edge has moved on since the adoption.
+        missedMs = hasListed ? missedMs + freshMs : Math.max(missedMs, nowMs - madeMs) - stillMs;
+        boolean sawThemCome = !fresh.isEmpty() && nowMs - lookedMs <= lastMs;
+        madeMs = follows && !sawThemCome ? Math.min(nowMs - stillMs, madeMs + freshMs) : nowMs - stillMs;
         hasListed = true;
     }
 
-    /** How much of the newest listing comes after the adopted index. */
-    long missedMs() {
-        return missedMs;
+    /**
+     * The place of the first of these that came after the adopted index. Players have seen the older ones, as another encoder's pictures.
+     *
+     * @param mostMs how far back players may be sent
+     */
+    int firstMissed(List<Segment> listed, @Nullable Leap leap, long mostMs) {
+        int segmentMs = listed.getLast().durationMs();
+        long leftMs = leap != null ? leap.hiddenMs() : goesToEdge ? 0 : Math.min(missedMs, mostMs);
+        if (isExact && (leap != null || !goesToEdge)) {
+            // In doubt, a moment is rather repeated than left out.
+            leftMs += segmentMs * 3L / 4 - (leap == null ? 0 : calendar.millis() - madeMs);
+        } else {
+            leftMs = Math.max(segmentMs, leftMs + (leap == null ? 0 : segmentMs - 1));
+        }
+        int at = listed.size();
+        while (at > 0 && leftMs >= listed.get(at - 1).durationMs()) {
+            leftMs -= listed.get(--at).durationMs();
+        }
+        return at;
     }
 
     /** Of the segment before these, which are the last that are listed. */

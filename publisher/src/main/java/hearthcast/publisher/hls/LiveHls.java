@@ -54,6 +54,7 @@ public final class LiveHls implements LiveManifest {
     private final LiveRounds<Watched, Optional<Top>> topRounds = new LiveRounds<>();
     private final LiveRounds<LivePlaylist, Boolean> rounds = new LiveRounds<>();
     private final Variants variants = new Variants();
+    private final LiveSeams seams = new LiveSeams();
     private final StandIn standIn = new StandIn();
     private final Watched top;
     private final boolean sharesTracks;
@@ -61,11 +62,13 @@ public final class LiveHls implements LiveManifest {
     /** By path. One that is no longer listed is still followed, for the players that are on it. */
     private final Map<String, LivePlaylist> media = new LinkedHashMap<>();
 
+    /** By path, those of another publisher that this encoder's top playlist has yet to name. Players keep them meanwhile. */
+    private final Map<String, LivePlaylist> awaited = new HashMap<>();
+
     private @Nullable Playlist multivariant;
     private volatile List<LivePlaylist> listed = List.of();
     private List<Placed> sessionFiles = List.of();
     private @Nullable Adoption adoption;
-    private Map<String, String> adopted = Map.of();
     private String offered = "";
     /** That of the last media playlist under the top's name, which the next takes over. */
     private int loneTrack = Track.NONE;
@@ -88,9 +91,6 @@ public final class LiveHls implements LiveManifest {
         refreshedMs = nowMs;
         followIntoLadder(nowMs);
         followOutOfLadder(nowMs);
-        if (nowMs - openedMs > silenceMs() && hasTaken()) {
-            adopted = Map.of(); // A playlist that returns from now on has to follow the others.
-        }
         List<LivePlaylist> earlier = List.copyOf(media.values());
         boolean relisted = !media.containsKey(top.file().path()) && refreshTop(nowMs);
         // A new playlist may come of a restart, so the others go first and it follows their numbering.
@@ -124,9 +124,15 @@ public final class LiveHls implements LiveManifest {
 
     /**
      * Those that are not to begin yet. One that is found finished while others run may be the last event's, which the encoder has yet
-     * to write over. One that another publisher did not have follows the numbering of those that it had.
+     * to write over. One that another publisher did not have follows the numbering of those that it had. Only pictures tell whether that
+     * one had this encoder.
      */
     private List<LivePlaylist> waiting(long nowMs) {
+        if (!seams.hasVerdict()
+                && nowMs - openedMs < silenceMs()
+                && listed.stream().anyMatch(one -> one.isAdopted() && hasPictures(one))) {
+            return listed.stream().filter(one -> !hasPictures(one)).toList();
+        }
         List<LivePlaylist> fresh =
                 listed.stream().filter(one -> !one.hasSegments()).toList();
         boolean follows = fresh.size() < listed.size() && !hasTaken() && nowMs - openedMs < silenceMs();
@@ -162,7 +168,12 @@ public final class LiveHls implements LiveManifest {
                 .map(LivePlaylist::standing)
                 .filter(Standing::isRead)
                 .toList();
-        return !known.isEmpty() && known.stream().allMatch(Standing::continuesAdopted);
+        return seams.hasVerdict() && !known.isEmpty() && known.stream().allMatch(Standing::continuesAdopted);
+    }
+
+    @Override
+    public boolean wroteAdopted() {
+        return seams.isSameEncoder() && continuesAdopted();
     }
 
     @Override
@@ -259,7 +270,8 @@ public final class LiveHls implements LiveManifest {
     @Override
     public Map<String, String> render(boolean ended, int listedTracks) {
         Map<String, String> texts = new HashMap<>();
-        media.forEach((path, playlist) -> texts.put(path, playlist.render(ended, segmentMs())));
+        Stream.concat(awaited.values().stream(), media.values().stream())
+                .forEach(playlist -> texts.put(playlist.path(), playlist.render(ended, segmentMs())));
         if (multivariant != null) {
             sessionFiles.forEach(title.files::listInTop);
             boolean known = tracks().stream().allMatch(one -> one.track() < listedTracks);
@@ -281,11 +293,33 @@ public final class LiveHls implements LiveManifest {
     @Override
     public void adopt(Adoption from) {
         adoption = from;
-        adopted = from.index().playlists();
-        offered = adopted.getOrDefault(top.file().path(), "");
-        if (!offered.isEmpty()) {
-            variants.adopt(PublishedNames.read(top.file().path(), offered));
-        }
+        Map<String, String> texts = from.index().playlists();
+        offered = texts.getOrDefault(top.file().path(), "");
+        Playlist published = PublishedNames.read(top.file().path(), offered.isEmpty() ? "#EXTM3U\n" : offered);
+        variants.adopt(published);
+        Set<String> named = published.references().map(Reference::path).collect(Collectors.toSet());
+        List<String> otherTops = title.source.tops().stream()
+                .map(Reference::path)
+                .filter(path -> !path.equals(top.file().path()) && !TitleIndex.isMpd(texts.getOrDefault(path, "")))
+                .toList();
+        texts.forEach((path, text) -> {
+            boolean isTop = path.equals(top.file().path());
+            boolean isNamed = isTop ? !published.isMultivariant() : named.contains(path);
+            if (isNamed || (!isTop && otherTops.isEmpty() && text.contains("#EXTINF"))) {
+                LivePlaylist playlist =
+                        newPlaylist(isTop ? top : new Watched(title, Reference.whole(Kind.PLAYLIST, path, null, path)));
+                playlist.adopt(text, from);
+                if (isNamed || playlist.keepsAll()) {
+                    awaited.put(path, playlist);
+                } else {
+                    playlist.seams().remove();
+                }
+            }
+        });
+    }
+
+    private LivePlaylist newPlaylist(Watched file) {
+        return new LivePlaylist(title, file, seams, this::isInUse);
     }
 
     /** A lone media playlist may become a top playlist. Players keep the last one until a variant can be played. */
@@ -296,6 +330,7 @@ public final class LiveHls implements LiveManifest {
             title.notices.accept(lone.path() + " now lists playlists; players will have to load it again");
             offered = lone.hasSegments() ? lone.render(false, segmentMs()) : "";
             media.remove(lone.path());
+            lone.seams().remove();
             loneTrack = lone.track().track();
             listed = List.of();
             topDueMs = Long.MIN_VALUE;
@@ -310,7 +345,6 @@ public final class LiveHls implements LiveManifest {
                 && standIn.hasTakenOver(Math.max(sightedMs(), openedMs), silenceMs(), nowMs)) {
             title.notices.accept(top.file().path() + " now lists segments; players will have to load it again");
             multivariant = null;
-            adopted = Map.of();
             listed = List.of(follow(top.file(), null));
         }
     }
@@ -374,28 +408,37 @@ public final class LiveHls implements LiveManifest {
         Playlist kept = read.playlist;
         if (!kept.isMultivariant()) {
             listed = List.of(follow(top.file(), null));
+            listed.getFirst().seams().setPictures(true);
             return kept;
         }
+        Stream.ofNullable(awaited.remove(top.file().path()))
+                .forEach(lone -> lone.seams().remove());
         listed = kept.references()
                 .filter(file -> file.kind() == Kind.PLAYLIST)
                 .map(file -> follow(file, kept))
                 .distinct()
                 .toList();
-        media.values().removeIf(one -> !one.standing().isRead() && !one.hasSegments() && !listed.contains(one));
-        variants.forget(path -> !media.containsKey(path));
+        for (LivePlaylist one : List.copyOf(media.values())) {
+            if (!one.standing().isRead() && !one.hasSegments() && !listed.contains(one)) {
+                media.remove(one.path());
+                one.seams().remove();
+            }
+        }
+        variants.forget(path -> !media.containsKey(path) && !awaited.containsKey(path));
         sessionFiles = read.files;
         multivariant = kept;
+        listed.forEach(one -> one.seams().setPictures(hasPictures(one)));
         return kept;
     }
 
     private LivePlaylist follow(Reference file, @Nullable Playlist listing) {
         LivePlaylist playlist = media.computeIfAbsent(file.path(), path -> {
-            LivePlaylist fresh =
-                    new LivePlaylist(title, listing == null ? top : new Watched(title, file), this::isInUse);
-            if (adoption != null && adopted.containsKey(path)) {
-                fresh.adopt(Objects.requireNonNull(adopted.get(path)), adoption);
-            } else if (listing == null && loneTrack != Track.NONE) {
-                fresh.track().adopt(loneTrack, title.files.nextSequence(loneTrack) - 1);
+            LivePlaylist fresh = awaited.remove(path);
+            if (fresh == null) {
+                fresh = newPlaylist(listing == null ? top : new Watched(title, file));
+                if (listing == null && loneTrack != Track.NONE) {
+                    fresh.track().adopt(loneTrack, title.files.nextSequence(loneTrack) - 1);
+                }
             }
             if (!sharesTracks && fresh.track().track() == Track.NONE) {
                 fresh.track().claimTrack();
@@ -432,6 +475,19 @@ public final class LiveHls implements LiveManifest {
 
     private boolean isInUse(int track) {
         return listed.stream().anyMatch(one -> one.track().track() == track);
+    }
+
+    /** If no variant says that it has any, each may. */
+    private boolean hasPictures(LivePlaylist playlist) {
+        List<Item> shown = multivariant == null
+                ? List.of()
+                : multivariant.items().stream()
+                        .filter(item ->
+                                item.described() != null && item.described().attribute("RESOLUTION") != null)
+                        .toList();
+        return shown.isEmpty()
+                ? isVariant(playlist) && !playlist.track().isSound()
+                : shown.stream().anyMatch(item -> item.lists(playlist.path()));
     }
 
     private boolean isVariant(LivePlaylist playlist) {

@@ -6,19 +6,22 @@ import hearthcast.BadInput;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.origin.source.HttpSource.Stat;
+import hearthcast.publisher.hls.LiveSeams.Landing;
+import hearthcast.publisher.hls.LiveSeams.Proof;
+import hearthcast.publisher.hls.LiveWindow.Entry;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Joint;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.publisher.live.LiveFiles.Placed;
 import hearthcast.publisher.live.LiveManifest;
-import hearthcast.publisher.live.LiveSeams;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack;
 import hearthcast.publisher.live.LiveTrack.Ready;
 import hearthcast.publisher.live.LiveTrack.Taken;
 import hearthcast.publisher.live.Watched;
 import hearthcast.publisher.parts.HlsParts;
+import hearthcast.publisher.parts.Remnant;
 import hearthcast.publisher.read.HlsPackage;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Playlist;
@@ -27,6 +30,7 @@ import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.publisher.read.Rendition.Segment;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,13 +75,6 @@ final class LivePlaylist {
             long sightedMs,
             @Nullable RuntimeException problem) {}
 
-    /**
-     * The encoder's numbers of what may have been on air between the last known index and the edge.
-     *
-     * @param listedAs the players' number for the first
-     */
-    private record Hole(long from, long until, long listedAs) {}
-
     /** What an abridged listing was made of, and how many segments it lacks. */
     private record Unabridged(Content content, Map<String, String> imports, int skipped) {}
 
@@ -100,13 +97,14 @@ final class LivePlaylist {
     /** A new session lists the last segment that was taken among so many of its newest, if at all. */
     private static final int NEAR_EDGE = 4;
 
-    /** Before a playlist's path, the note of how many restarts it has counted. */
-    private static final String RESTARTS_NOTE = "restarts ";
+    /** Before a playlist's path, the note of its run's first number, its last seam, and the length of a window that slides. */
+    private static final String RUN_NOTE = "run ";
 
     private final LiveTitle title;
     private final Watched file;
     private final LiveTrack track;
     private final LiveWindow window;
+    private final LiveSeams.Lane seams;
     private final LiveHistory history;
     private final LivePast past;
     private final EncoderTime time;
@@ -145,9 +143,14 @@ final class LivePlaylist {
     /** The encoder's number of the segment to take next, or -1 for the first that it lists. */
     private long next = -1;
 
-    private boolean adopted;
+    private volatile boolean adopted;
     /** Until it has taken a segment after it. */
     private @Nullable Leap leap;
+
+    private Proof proof = Proof.OTHER;
+
+    /** Whether players have had all the moments that a new run lists. */
+    private boolean hasHadAll;
 
     private boolean continuesAdopted;
     private boolean isTaking;
@@ -175,11 +178,12 @@ final class LivePlaylist {
     /** Where a new session with numbers of its own carries on, or -1. */
     private long resumeAt = -1;
 
-    LivePlaylist(LiveTitle title, Watched file, IntPredicate isBeside) {
+    LivePlaylist(LiveTitle title, Watched file, LiveSeams ladder, IntPredicate isBeside) {
         this.title = title;
         this.file = file;
         this.track = new LiveTrack(title, file.file().path(), isBeside);
         this.window = new LiveWindow(title, file.file().path());
+        this.seams = ladder.add(window);
         this.history = new LiveHistory(title, track, window);
         this.past = new LivePast(track::tryRead);
         this.time = new EncoderTime(title.calendar);
@@ -199,6 +203,20 @@ final class LivePlaylist {
 
     LiveTrack track() {
         return track;
+    }
+
+    LiveSeams.Lane seams() {
+        return seams;
+    }
+
+    /** Whether it is an event's, whose past only grows. */
+    boolean keepsAll() {
+        return window.keepsAll();
+    }
+
+    /** Whether all that it has came from another publisher. */
+    boolean isAdopted() {
+        return adopted;
     }
 
     void moveTo(Reference reference) {
@@ -238,8 +256,7 @@ final class LivePlaylist {
     }
 
     String render(boolean over, int paceMs) {
-        int restarts = title.seams.restarts(path());
-        title.notes.compute(RESTARTS_NOTE + path(), (_, _) -> restarts == 0 ? null : Integer.toString(restarts));
+        title.notes.put(RUN_NOTE + path(), seams.note() + " " + window.slidLength());
         synchronized (window) {
             if (edgeNote != null) {
                 title.notes.put(Joint.EDGE_NOTE + path(), edgeNote);
@@ -253,24 +270,44 @@ final class LivePlaylist {
 
     /** Starts from the text that another publisher gave players. */
     void adopt(String published, Adoption from) {
-        window.adopt(published, from).forEach(past::add);
-        int restarts = Integer.parseInt(from.index().notes().getOrDefault(RESTARTS_NOTE + path(), "0"));
-        title.seams.adopt(path(), restarts, window.discontinuities());
+        long[] run = fields(from.index().notes().getOrDefault(RUN_NOTE + path(), "-1 0 0"));
+        List<Entry> entries = window.adopt(published, run[2], from);
+        entries.forEach(one -> past.add(new LivePast.Had(
+                one.sourceSequence(), one.segment().reference(), one.uri().placed(), one.discontinuous(), true)));
         leap = past.next() < 0 ? null : from.leap();
         time.adopt(from.missedMs(), from.atMs());
         Placed newest = window.newest();
         edgeNote = from.index().notes().get(Joint.EDGE_NOTE + path());
         if (edgeNote != null) {
-            long[] fields = Arrays.stream(edgeNote.split(" "))
-                    .mapToLong(Long::parseLong)
-                    .toArray();
+            long[] fields = fields(edgeNote);
             track.adopt((int) fields[0], (int) fields[1]);
             past.renumber(fields[2]);
         } else if (newest != null) {
             track.adopt(newest);
         }
+        if (!entries.isEmpty()) {
+            Entry last = entries.getLast();
+            // Up to 0.7.0 no note says which discontinuity began the run.
+            long unbroken = entries.reversed().stream()
+                    .takeWhile(one -> !one.discontinuous())
+                    .count();
+            past.onRun(run[0] < 0 ? unbroken + 1 : Math.max(1, past.next() - run[0]));
+            int usualMs = usualMs(entries.reversed().stream()
+                    .map(Entry::segment)
+                    .filter(one -> one.durationMs() > 1)
+                    .limit(NEAR_EDGE)
+                    .toList());
+            seams.adopt(
+                    new LiveSeams.Edge(past.next() - 1, last.sequence(), last.discontinuities(), 0, -1, usualMs, 0),
+                    run[0],
+                    run[1] == 0 || leap == null ? run[1] : run[1] + leap.breaks());
+        }
         adopted = edgeNote != null || newest != null;
         standing = standing(0);
+    }
+
+    private static long[] fields(String note) {
+        return Arrays.stream(note.split(" ")).mapToLong(Long::parseLong).toArray();
     }
 
     /** Tells whether the encoder has written anything. */
@@ -361,7 +398,8 @@ final class LivePlaylist {
                 ended && !isOfType("VOD"),
                 isDated,
                 !listed.isEmpty()
-                        && (course == Course.RESTARTED || next < first + listed.size() || window.showsPromises()),
+                        && ((course == Course.RESTARTED ? !hasHadAll : next < first + listed.size())
+                                || window.showsPromises()),
                 continuesAdopted,
                 segmentMs,
                 newestListed,
@@ -376,6 +414,7 @@ final class LivePlaylist {
         listed = read.segments();
         listedMs = nowMs;
         shown = false;
+        hasHadAll = false;
         first = read.number("EXT-X-MEDIA-SEQUENCE");
         unabridgedFirst = first - abridged();
         segmentMs = (int) Math.min(
@@ -384,7 +423,7 @@ final class LivePlaylist {
         isDated = read.has("EXT-X-PROGRAM-DATE-TIME");
         moved |= file.hasMoved();
         paused |= file.isStalled(nowMs);
-        course = judge(file.isFetched() && course == Course.CONTINUES && unabridgedFirst >= firstBefore, nowMs);
+        course = judge(read, file.isFetched() && course == Course.CONTINUES && unabridgedFirst >= firstBefore, nowMs);
         if ((course == Course.RESTARTED || first == next) && isOldCopy(nowMs)) {
             course = Course.OLD;
         }
@@ -397,17 +436,21 @@ final class LivePlaylist {
                 : isBehind() ? Math.min(behindSinceMs, nowMs) : behindSinceMs;
         hasRestarted |= course == Course.RESTARTED;
         restartSeenMs = course == Course.RESTARTED ? Math.min(restartSeenMs, nowMs) : restartSeenMs;
-        resumeAt = course == Course.RESTARTED && moved && !adopted ? past.findNext(first, listed, NEAR_EDGE) : -1;
+        resumeAt = course == Course.RESTARTED && moved && !adopted ? past.findNext(read, NEAR_EDGE) : -1;
         long last = first + listed.size() - 1;
         if (!listed.isEmpty()
                 && course != Course.OLD
                 && (last > edge || ((course == Course.RESTARTED || next < 0) && last != edge))) {
             edge = last;
-            file.onNews(usualMs(listed.subList(Math.max(0, listed.size() - NEAR_EDGE), listed.size())));
+            file.onNews(usualMs());
         }
         if (!listed.isEmpty() && !isBehind()) {
             long known = newestListed >= 0 ? edgeBefore + 1 : next;
-            time.onListed(listedFrom(known), course == Course.CONTINUES && known >= first);
+            time.onListed(
+                    listedFrom(known),
+                    course == Course.CONTINUES && known >= first,
+                    file.isFetched() ? 0 : file.modifiedMs(),
+                    ended);
         }
         if (!listed.isEmpty()) {
             sightedMs = newestListed >= 0 && last != newestListed ? nowMs : sightedMs;
@@ -430,6 +473,11 @@ final class LivePlaylist {
 
     private boolean isBehind() {
         return course == Course.BEHIND || course == Course.OLD;
+    }
+
+    /** Of the newest that are listed. */
+    private int usualMs() {
+        return usualMs(listed.subList(Math.max(0, listed.size() - NEAR_EDGE), listed.size()));
     }
 
     /** The median duration. */
@@ -467,11 +515,15 @@ final class LivePlaylist {
     }
 
     private boolean take(Playlist source, long nowMs) {
-        boolean restarted = course == Course.RESTARTED;
-        long from = restarted && adopted ? firstMissed(missedMs()) : restarted ? first : Math.max(first, next);
-        from = restarted ? Math.clamp(resumeAt, from, first + listed.size()) : from;
-        Hole hole = leap == null || listed.isEmpty() ? null : hole(leap, source, restarted);
-        from = hole == null ? from : hole.until;
+        long last = first + listed.size() - 1;
+        boolean restarted = course == Course.RESTARTED
+                || (adopted && !listed.isEmpty() && last >= next && seams.isOverruled(last, usualMs(), nowMs));
+        boolean isNewRun = restarted;
+        long level = level(isNewRun, nowMs);
+        long oldest = Math.clamp(level - (restarted && adopted ? seams.lag() : 0), first, last + 1);
+        hasHadAll = restarted && oldest > last;
+        // After a leap, players that are watching go on at the newest segment. What they pass over is read later.
+        long from = leap == null || ended ? oldest : Math.max(oldest, last);
         int stale = ended
                 ? 0
                 : LiveBacklog.stale(
@@ -488,68 +540,77 @@ final class LivePlaylist {
         if (restarted) {
             history.giveUp();
         } else if (ready.isEmpty()) {
-            history.fill(first, listed, nowMs);
+            history.fill(source, nowMs);
             // An index is dear, so what is filled in usually waits for the one that the next segment brings.
             shown &= !window.hasUnshown() || (history.owes() && nowMs - shownMs < SHOW_PAST_MS);
         }
         if ((restarted || (next < 0 && !listed.isEmpty())) ? !hasContent : shown && ready.isEmpty()) {
             return false;
         }
-        long oldest = stale > 0 && !restarted && !adopted
-                ? history.reach(source, from)
-                : hole != null && stale == 0 ? hole.from : from;
-        LiveTags.Placing tags = window.placeTags(source, restarted, paused, oldest, from + ready.size(), nowMs);
+        oldest = stale == 0 || (!restarted && !adopted) ? oldest : from;
+        long reach = oldest < from ? Math.max(oldest, history.reach(source, from)) : from;
+        oldest = leap == null && oldest < reach && history.hasLostStart(source, reach) ? reach : oldest;
+        LiveTags.Placing placed = window.placeTags(source, restarted, paused, reach, from + ready.size(), nowMs);
         ready = ready.stream()
-                .map(one -> tags.isLost(one.number()) ? new Ready(one.number(), one.segment(), null) : one)
+                .map(one -> placed.isLost(one.number()) ? new Ready(one.number(), one.segment(), null) : one)
                 .toList();
-        if (hole != null && !ready.isEmpty()) {
-            window.landAt(hole.listedAs);
-            track.leaveRoom((int) (from - oldest));
+        Remnant remnant = restarted && leap == null ? title.parts.remnant(track.track(), adopted) : null;
+        Landing landing = null;
+        if (restarted || (window.last() == null && !ready.isEmpty())) {
+            landing = seams.begin(
+                    startOf(source, oldest, Math.max(oldest, level), ready, remnant),
+                    () -> level(isNewRun, nowMs) == level,
+                    nowMs);
+            if (landing == null) {
+                return false; // Another playlist has decided meanwhile where all begin.
+            }
+            landing = leap != null && leap.isWindowLost() ? landing.afresh() : landing;
+            past.onRun(0);
         }
-        if (restarted && leap == null) {
-            window.closeRun(title.parts.remnant(track.track(), adopted));
+        Entry newest = window.last();
+        long listedAs = landing != null ? landing.sequence() : newest == null ? oldest : newest.sequence() + 1;
+        if (leap != null && !ready.isEmpty()) {
+            track.leaveRoom((int) (from - oldest));
         }
         List<Taken> taken = track.take(ready, restarted, null);
         if (adopted && !restarted && !history.owes()) {
             history.inherit(next, taken);
         }
-        if (!taken.isEmpty() && oldest < taken.getFirst().number && (hole != null || (next < 0 && !restarted))) {
-            taken = history.begin(source, oldest, taken, hole == null ? null : hole.listedAs - oldest);
+        if (!taken.isEmpty() && oldest < taken.getFirst().number && (leap != null || (next < 0 && !restarted))) {
+            taken = history.begin(source, oldest, taken, leap == null && listedAs == oldest ? null : listedAs - oldest);
         }
+        LiveTags.Placing tags = oldest < reach ? history.promiseTags(source, reach, listedAs, placed) : placed;
         boolean hasNews = !ready.isEmpty() || window.hasUnshown();
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;
-        long last = first + listed.size() - 1;
-        // Fetched playlists are taken side by side, and each has to see what the one before it has counted.
-        synchronized (title.seams) {
-            Long added = adopted ? null : title.seams.addedFor(path(), from, last, segmentMs);
-            LiveSeams.Seam seam;
-            synchronized (window) {
-                seam = window.update(
-                        source,
-                        abridged(),
-                        tags,
-                        taken,
-                        restarted,
-                        next,
-                        added,
-                        title.seams.owedBy(path(), from, last, sightedMs));
-                window.onTaken(from);
-                cameWithEnd = ended && next > last && (cameWithEnd || !taken.isEmpty());
-                edgeNote = taken.isEmpty()
-                        ? edgeNote
-                        : track.track() + " " + taken.getLast().sequence + " " + taken.getLast().number;
+        LiveSeams.Owed owed = seams.owed(last, adopted ? Long.MIN_VALUE : sightedMs);
+        synchronized (window) {
+            if (landing != null && landing.hasSlid()) {
+                window.onSlidPast(listed.size());
             }
-            title.seams.onSeam(path(), seam, new LiveSeams.Skip(past.next(), from), window.discontinuities(), nowMs);
-            if (!taken.isEmpty()) {
-                taken.getLast().date = isDated ? window.newestDate() : null;
-                title.seams.onTaken(path(), new LiveSeams.Edge(next - 1, window.addedDiscontinuities(), nowMs));
-            }
+            window.update(source, abridged(), tags, taken, next, landing, remnant, owed);
+            window.onTaken(from);
+            cameWithEnd = ended && next > last && (cameWithEnd || !taken.isEmpty());
+            edgeNote = taken.isEmpty()
+                    ? edgeNote
+                    : track.track() + " " + taken.getLast().sequence + " " + taken.getLast().number;
         }
         if (!taken.isEmpty()) {
+            Entry entry = Objects.requireNonNull(window.last());
+            seams.onTaken(new LiveSeams.Edge(
+                    next - 1,
+                    entry.sequence(),
+                    entry.discontinuities(),
+                    window.addedDiscontinuities(),
+                    last,
+                    usualMs(),
+                    nowMs));
+            taken.getLast().date = isDated ? window.newestDate() : null;
             track.expectParts(ended ? null : parts.segment(next));
             title.madeMs.accumulateAndGet(time.madeMs(listedFrom(next)), Math::max);
         }
-        taken.forEach(one -> past.add(new LivePast.Had(one.number, one.segment.reference(), one.placed, false)));
+        BitSet marked = Breaks.in(source);
+        taken.forEach(one -> past.add(new LivePast.Had(
+                one.number, one.segment.reference(), one.placed, marked.get((int) (one.number - first)), false)));
         if (restarted) {
             title.notices.accept(
                     entrance.shown() + " started over or skipped ahead; players will see a discontinuity or a jump");
@@ -565,6 +626,47 @@ final class LivePlaylist {
         shownMs = nowMs;
         takenMs = ready.isEmpty() ? takenMs : nowMs;
         return hasNews;
+    }
+
+    /** The encoder's number of the first segment that players have not had. At a takeover, of any playlist. */
+    private long level(boolean restarted, long nowMs) {
+        if (!restarted || !adopted) {
+            return Math.max(first, restarted ? resumeAt : next);
+        }
+        if (course == Course.CONTINUES && proof == Proof.SAME) {
+            return next + seams.lag();
+        }
+        boolean isAllNew = (leap != null && leap.isWindowLost()) || (first >= past.next() && seams.isSameEncoder());
+        long own = isAllNew ? first : first + time.firstMissed(listed, leap, mostBacklogMs(true, nowMs));
+        return seams.level(own, first + listed.size() - 1, usualMs(), nowMs);
+    }
+
+    /** Whether the listing may be the last one's after it has slid, though it has none of its segments. */
+    private boolean mayHaveSlid() {
+        return window.maySlideTo(listed.size() + abridged(), seams.hasSlidingSibling());
+    }
+
+    private LiveSeams.Start startOf(
+            Playlist source, long number, long level, List<Ready> ready, @Nullable Remnant remnant) {
+        long last = first + listed.size() - 1;
+        long counted = Breaks.upTo(source, number);
+        boolean isFresh = first < past.next() || !mayHaveSlid();
+        boolean hasGoneBack = !adopted && number > 1 && last < next - 1;
+        return new LiveSeams.Start(
+                number,
+                level,
+                counted,
+                counted > Breaks.upTo(source, number - 1),
+                number == unabridgedFirst,
+                last,
+                usualMs(),
+                isFresh,
+                first < past.next()
+                        || track.goesOnInTime(ready)
+                                .map(does -> !does)
+                                .orElse(isFresh && (first == past.next() || window.saysEvent())),
+                remnant == null ? 0 : 1,
+                hasGoneBack && title.hasFallback ? window.length() : 0);
     }
 
     /**
@@ -585,7 +687,7 @@ final class LivePlaylist {
     }
 
     private long mostBacklogMs(boolean restarted, long nowMs) {
-        long mostMs = isOfType("EVENT") ? Long.MAX_VALUE : LiveBacklog.MOST_MS;
+        long mostMs = window.keepsAll() ? Long.MAX_VALUE : LiveBacklog.MOST_MS;
         if (restarted && !adopted) {
             // A new run or session may list pictures again that players have had.
             return Math.min(mostMs, LiveBacklog.MOST_AT_START_MS + nowMs - takenMs);
@@ -593,51 +695,25 @@ final class LivePlaylist {
         return restarted || next >= 0 ? mostMs : LiveBacklog.MOST_AT_START_MS;
     }
 
-    /** Players that are watching go on at the newest segment, unless there will be no more. What they pass over is read later. */
-    private Hole hole(Leap after, Playlist source, boolean restarted) {
-        long from = !restarted
-                ? Math.max(first, next)
-                : after.isWindowLost() ? first : firstMissed(after.hiddenMs() + segmentMs - 1);
-        long until = ended ? from : Math.max(from, first + listed.size() - 1);
-        long reach = until > from ? Math.max(from, history.reach(source, until)) : from;
-        if (!restarted) {
-            return new Hole(from, reach > from ? from : until, window.nextAdopted());
-        }
-        long alike = after.land(window.nextAdopted(), reach);
-        from = Math.clamp(alike, reach > from ? reach : first, first + listed.size());
-        return new Hole(from, ended ? from : Math.max(from, until), window.nextAdopted() + Math.max(0, from - alike));
-    }
-
     private List<Segment> listedFrom(long number) {
         return listed.subList(Math.clamp(number - first, 0, listed.size()), listed.size());
     }
 
-    /** Only an event's players sit out more than the longest backlog. */
-    private long missedMs() {
-        return isOfType("EVENT") ? time.missedMs() : Math.min(time.missedMs(), LiveBacklog.MOST_MS);
-    }
-
-    /** Another publisher's players have seen this encoder's older segments, as pictures of their own. */
-    private long firstMissed(long missedMs) {
-        int at = listed.size() - 1;
-        for (long leftMs = missedMs - listed.get(at).durationMs();
-                at > 0 && leftMs >= listed.get(at - 1).durationMs(); ) {
-            leftMs -= listed.get(--at).durationMs();
-        }
-        return first + at;
-    }
-
     /** @param steady whether its numbers may be believed without a request, since they have only gone forward */
-    private Course judge(boolean steady, long nowMs) {
+    private Course judge(Playlist source, boolean steady, long nowMs) {
         long last = first + listed.size() - 1;
         if (listed.isEmpty()) {
             return hasSegments() || next >= 0 ? Course.BEHIND : Course.CONTINUES;
         }
         if (adopted) {
-            return findAdopted(nowMs);
+            return findAdopted(source, nowMs);
         }
-        if (next < 0 || first == next) {
+        if (next < 0) {
             return Course.CONTINUES;
+        }
+        if (first == next) {
+            // An encoder may restart at its next number, as ffmpeg does with -start_number.
+            return mayHaveSlid() ? Course.CONTINUES : Course.RESTARTED;
         }
         long shared = Math.min(last, next - 1);
         if (shared < first || !track.run().containsKey(shared)) {
@@ -656,8 +732,16 @@ final class LivePlaylist {
             return Course.CONTINUES;
         }
         // A packager may patch its newest file. An encoder that restarted has written the one before it again too.
-        boolean same = isSame(shared, false) || (last >= next && shared > first && isSame(shared - 1, true));
-        return same ? Course.CONTINUES : Course.RESTARTED;
+        // Subtitles are often empty, so only their dates tell.
+        boolean same = isSame(shared, track.isSubtitles() && !file.isFetched())
+                || (last >= next
+                        && shared > first
+                        && !listed.get((int) (shared - 1 - first)).optional()
+                        && isSame(shared - 1, true));
+        boolean wasSilent = nowMs - newestListedMs > segmentMs * 3L / 2;
+        return same && (!wasSilent || past.hasSameBefore(shared, source, (int) (shared - first)))
+                ? Course.CONTINUES
+                : Course.RESTARTED;
     }
 
     /** Whether even the newest file has another date. An encoder that has gone back has yet to write that one again. */
@@ -721,22 +805,19 @@ final class LivePlaylist {
     }
 
     /** If this encoder wrote the last segment that players got, they can carry on without noticing. */
-    private Course findAdopted(long nowMs) {
+    private Course findAdopted(Playlist source, long nowMs) {
         if (first + listed.size() < past.next() && isOldCopy(nowMs)) {
             return Course.OLD;
         }
-        long after = past.findNext(first, listed, moved ? NEAR_EDGE : 0);
-        if (replacesLostPast(after)) {
-            return Course.RESTARTED;
-        }
-        if (after >= 0) {
+        long after = past.findNext(source, moved ? NEAR_EDGE : 0);
+        boolean isOther = after < 0 || replacesLostPast(after);
+        if (!isOther) {
             next = after;
             past.renumber(after - 1);
         }
-        if (after > first + listed.size()) {
-            return Course.OLD;
-        }
-        return after >= 0 || next == first ? Course.CONTINUES : Course.RESTARTED;
+        proof = isOther ? Proof.OTHER : track.isSubtitles() || !past.isTelling() ? Proof.WEAK : Proof.SAME;
+        seams.onCompared(proof, isOther ? null : startOf(source, after - 1, after - 1, List.of(), null), nowMs);
+        return isOther ? Course.RESTARTED : after > first + listed.size() ? Course.OLD : Course.CONTINUES;
     }
 
     /**

@@ -141,6 +141,39 @@ final class LiveTags {
         return old != null && kept != null && kept.hasSameBytes(now) ? old : Listed.of(tag.item.line(), now);
     }
 
+    /** What a key or map is to a segment. A map may have keys of its own. */
+    static String useOf(PlaylistLine tag, boolean isKeyOfMap) {
+        return (isKeyOfMap ? MAP + " " : "") + Playlist.role(tag);
+    }
+
+    /** For each segment, its keys and map by {@link #useOf}. */
+    static List<Map<String, Reference>> bySegment(Playlist source) {
+        List<Map<String, Reference>> all = new ArrayList<>();
+        Map<String, Reference> keys = new HashMap<>();
+        Map<String, Reference> ofMap = new HashMap<>();
+        Map<String, Reference> both = new HashMap<>();
+        for (Item item : source.items()) {
+            PlaylistLine line = item.line();
+            Reference file = item.reference();
+            if (line.isUri()) {
+                all.add(both);
+                continue;
+            } else if (endsKeys(line)) {
+                keys.clear();
+            } else if (file == null) {
+                continue;
+            } else if (line.tag().equals(MAP)) {
+                keys.forEach((role, key) -> ofMap.put(MAP + " " + role, key));
+                ofMap.put(MAP, file);
+            } else {
+                keys.put(Playlist.role(line), file);
+            }
+            both = new HashMap<>(keys);
+            both.putAll(ofMap);
+        }
+        return all;
+    }
+
     /** Whether a later tag replaces this one. Throws if the newest such cannot be read either. */
     private boolean isOutrun(Playlist source, PlaylistLine tag) {
         for (Item item : source.items().reversed()) {

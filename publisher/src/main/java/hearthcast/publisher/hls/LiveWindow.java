@@ -8,14 +8,13 @@ import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.Uris;
 import hearthcast.common.io.Crc;
 import hearthcast.publisher.hls.LiveHistory.Promises;
+import hearthcast.publisher.hls.LiveSeams.Gap;
+import hearthcast.publisher.hls.LiveSeams.Landing;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
-import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.publisher.live.LiveDates;
 import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveFiles.Placed;
-import hearthcast.publisher.live.LiveSeams;
-import hearthcast.publisher.live.LiveSeams.Seam;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack.Taken;
 import hearthcast.publisher.live.PageSizes;
@@ -45,7 +44,6 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,11 +68,9 @@ final class LiveWindow {
     private static final String CUE = "EXT-X-DATERANGE";
     private static final String MAP = "EXT-X-MAP";
     private static final String KEY = "EXT-X-KEY";
+    private static final String TYPE = "EXT-X-PLAYLIST-TYPE";
     private static final Set<String> RENUMBERED = Set.of(
             "EXTM3U", "EXT-X-MEDIA-SEQUENCE", "EXT-X-DISCONTINUITY-SEQUENCE", "EXT-X-TARGETDURATION", "EXT-X-ENDLIST");
-
-    /** Numbers that are further apart than most windows are long do not meet. */
-    private static final int MOST_FILLED = 32;
 
     /** Time for every home to find the channel again after an outage, and for its players to reload. */
     private static final int HELD_S = 30;
@@ -92,8 +88,19 @@ final class LiveWindow {
     private static final DateTimeFormatter WRITTEN =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
-    /** A line with its final URI, and the bytes behind that. */
-    record Listed(PlaylistLine line, @Nullable Placed placed) {
+    /**
+     * A line with its final URI, and the bytes behind that.
+     *
+     * @param promised a key or map of the {@link LiveHistory} that has yet to be read
+     */
+    record Listed(
+            PlaylistLine line,
+            @Nullable Placed placed,
+            @Nullable Reference promised) {
+        Listed(PlaylistLine line, @Nullable Placed placed) {
+            this(line, placed, null);
+        }
+
         static Listed of(PlaylistLine line, @Nullable Placed placed) {
             return new Listed(withVersion(line, placed == null ? 0 : placed.version()), placed);
         }
@@ -154,6 +161,32 @@ final class LiveWindow {
                     .flatMap(one -> Stream.ofNullable(one.placed));
         }
 
+        /** Its keys and map that have yet to be read, by {@link LiveTags#useOf}. */
+        Map<String, Reference> promisedTags() {
+            Map<String, Reference> promised = new HashMap<>();
+            for (boolean isOfMap : List.of(false, true)) {
+                for (Listed tag : isOfMap ? mapKeys : state) {
+                    promised.compute(LiveTags.useOf(tag.line, isOfMap), (_, _) -> tag.promised);
+                }
+            }
+            return promised;
+        }
+
+        /** @param change gives what becomes of each of its keys and its map */
+        Entry withTags(Function<Listed, Stream<Listed>> change) {
+            return new Entry(
+                    sequence,
+                    sourceSequence,
+                    discontinuities,
+                    discontinuous,
+                    state.stream().flatMap(change).toList(),
+                    mapKeys.stream().flatMap(change).toList(),
+                    lines,
+                    uri,
+                    segment,
+                    date);
+        }
+
         Entry asSeam() {
             return new Entry(
                     sequence, sourceSequence, discontinuities, true, state, mapKeys, lines, uri, segment, date);
@@ -192,8 +225,11 @@ final class LiveWindow {
     /** The encoder's number of the first segment in this run's last playlist, before that was abridged. */
     private long listedFrom = -1;
 
-    private boolean hasSlid;
-    private boolean keepsCarried;
+    /** How many segments the encoder listed when it last dropped one, or 0 if it keeps all. */
+    private long slidLength;
+
+    /** What the encoder calls its playlist. Players may count on an event's staying one, whatever it says later. */
+    private String type = "";
 
     private List<Entry> carried = List.of();
     private List<Entry> run = List.of();
@@ -221,23 +257,14 @@ final class LiveWindow {
     /** The encoder's number of the first segment that players get of this run. */
     private long runStart = Long.MAX_VALUE;
 
+    /** The keys and maps of this run's earlier segments are the {@link LiveHistory}'s to read. */
+    private long tagsFrom;
+
     /** Nothing slides out before the encoder's segment of this number is taken. */
     private long heldUntil = Long.MIN_VALUE;
 
-    /** The one that the next run takes. */
-    private @Nullable Leap leap;
-
-    /** The players' number for the first segment of that run. */
-    private long landing;
-
-    /** What ends this run, if the next update begins another. */
-    private @Nullable Entry closing;
-
     private final Sequel sequel = new Sequel();
-    private boolean hasTaken;
     private boolean hasLeapt;
-    private boolean isTakenOver;
-    private long firstAtTakeover;
     /** Where the newest segment ends, if a publisher has dated it. */
     private @Nullable Instant nextDate;
 
@@ -314,12 +341,32 @@ final class LiveWindow {
     private Entry settled(Entry entry) {
         Placed come = filled.get(entry.sequence);
         if (come != null) {
-            return entry.with(entry.lines, Listed.of(entry.uri.line, come));
+            return entry.with(entry.lines, Listed.of(entry.uri.line, come)).withTags(this::asRead);
         }
-        return !promises.cover(entry.sequence) && entry.isPromise()
-                ? entry.withLines(Stream.concat(entry.lines.stream(), Stream.of(new PlaylistLine(0, GAP)))
-                        .toList())
+        return !promises.cover(entry.sequence) && entry.uri.placed == null
+                ? entry.withLines(
+                                entry.isPromise()
+                                        ? Stream.concat(entry.lines.stream(), Stream.of(new PlaylistLine(0, GAP)))
+                                                .toList()
+                                        : entry.lines)
+                        .withTags(this::asRead)
                 : entry;
+    }
+
+    /** One that was promised and never read is left out, since players would ask for it though its segments are gaps. */
+    private Stream<Listed> asRead(Listed tag) {
+        return tag.promised == null
+                ? Stream.of(tag)
+                : Stream.ofNullable(title.files.find(tag.promised.path(), tag.promised.offset()))
+                        .map(placed -> new Listed(tag.line, placed));
+    }
+
+    /** By the players' number. Null unless it is listed, and not sealed. */
+    @Nullable
+    synchronized Entry entry(long sequence) {
+        List<Entry> part = run.isEmpty() || sequence < run.getFirst().sequence ? carried : run;
+        long at = part.isEmpty() ? -1 : sequence - part.getFirst().sequence;
+        return at >= 0 && at < part.size() ? part.get((int) at) : null;
     }
 
     /**
@@ -328,9 +375,9 @@ final class LiveWindow {
      * @param paused whether the encoder stood still before them
      */
     LiveTags.Placing placeTags(Playlist source, boolean restarted, boolean paused, long from, long until, long nowMs) {
-        long start = restarted || run.isEmpty() ? from : runStart;
-        boolean afterBreak = paused || hasDiscontinuity(source, from, until);
-        return tags.place(source, restarted, new LiveTags.Span(start, from, until, afterBreak), nowMs, number -> {
+        tagsFrom = restarted || run.isEmpty() ? from : Math.max(tagsFrom, runStart);
+        boolean afterBreak = paused || Breaks.upTo(source, until - 1) > Breaks.upTo(source, from - 1);
+        return tags.place(source, restarted, new LiveTags.Span(tagsFrom, from, until, afterBreak), nowMs, number -> {
             Entry entry = restarted ? null : inRun(number);
             return entry == null
                     ? List.of()
@@ -345,25 +392,25 @@ final class LiveWindow {
      * @param abridged how many segments an {@link Abridger} has left out of it
      * @param taken its segments that are new
      * @param until the number of the first segment that has not been taken
-     * @param added what the title's other playlists add to the encoder's count of discontinuities, if a new run is to follow them
+     * @param landing of the first of those, if it begins a run
+     * @param remnant what players may have had of the unfinished segment of the run before
      * @param owed what another playlist's restart has brought, if this one has yet to follow
      */
-    synchronized Seam update(
+    synchronized void update(
             Playlist source,
             int abridged,
             LiveTags.Placing placedTags,
             List<Taken> taken,
-            boolean restarted,
             long until,
-            @Nullable Long added,
+            @Nullable Landing landing,
+            @Nullable Remnant remnant,
             LiveSeams.Owed owed) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
-        PlaylistLine type = source.find("EXT-X-PLAYLIST-TYPE");
-        boolean isEvent = type != null && Set.of("EVENT", "VOD").contains(type.value());
+        boolean restarted = landing != null && last() != null;
+        boolean jumps = landing != null && landing.jumps();
         settle();
-        hasSlid = !restarted && (hasSlid || (listedFrom >= 0 && first - abridged != listedFrom));
-        listedFrom = first - abridged;
-        if (hasSlid || (restarted && !isEvent)) {
+        noteKind(source, first - abridged, until, restarted);
+        if (jumps || !keepsAll()) {
             unseal();
         } else if (abridged > 0 && !restarted && first > runStart) {
             sealBefore(first);
@@ -372,9 +419,12 @@ final class LiveWindow {
         int runLength = run.size();
         if (restarted) {
             older.addAll(run);
-            length = older.size();
             run = List.of();
             spliced = true;
+            if (!jumps) {
+                close(older, remnant, Objects.requireNonNull(landing).gaps());
+            }
+            length = older.size();
         }
         if (run.isEmpty() && !taken.isEmpty()) {
             runStart = taken.getFirst().number;
@@ -382,49 +432,36 @@ final class LiveWindow {
         Map<Long, Placed> fresh = new HashMap<>();
         taken.forEach(one -> fresh.put(one.number, one.placed));
         Entry last = !run.isEmpty() ? run.getLast() : older.isEmpty() ? null : older.getLast();
-        Reading reading = new Reading(source, placedTags, fresh, last, restarted, added);
+        Reading reading = new Reading(source, placedTags, fresh, last, landing);
         reading.owed = owed;
         reading.isAbridged = abridged > 0;
         taken.forEach(one -> reading.timestamps.put(one.number, one.timestampMs));
         upTo(source, until - first).forEach(reading::add);
         if (reading.entries.isEmpty() && last != null) {
-            return Seam.NONE;
+            return;
         }
 
-        if (reading.jumps) {
-            older.addAll(0, takeSealed());
-        }
-        older.addAll(reading.fillers);
-        length += reading.fillers.size();
-        boolean keepsAll = mayBeEvent(listedFrom, restarted, older, reading.entries) || isEvent;
-        keepsCarried = keepsAll;
-        // As many stay as the encoder still lists before this run, or as fill the window that players had.
-        long wanted = Math.max(runStart - first, (long) length - reading.entries.size());
-        int room = keepsAll ? older.size() : Math.clamp(wanted, 0, older.size());
         // Players of an undated playlist find their place by a segment that they have had, so an outage must not push
         // out all.
         boolean crowdsOut = restarted
                 ? taken.size() > Math.max(1, runLength - LEAST_HELD)
                 : runLength > LEAST_HELD && taken.size() >= LEAST_HELD && first >= run.getLast().sourceSequence;
-        if (crowdsOut && !reading.jumps && !reading.isDated) {
+        if (crowdsOut && !jumps && !reading.isDated) {
             heldUntil = until + Math.max(LEAST_HELD, HELD_S / Math.max(1, targetDurationS));
             spliced = true;
         } else if (restarted) {
             heldUntil = Long.MIN_VALUE;
         }
-        if (until <= heldUntil) {
-            long head = reading.entries.getFirst().sequence;
-            run.stream().filter(entry -> entry.sequence < head).forEach(older::add);
-            carried = without(older, Math.max(0, older.size() - Math.max(room, MOST_HELD)));
-        } else {
-            carried = first > runStart || reading.jumps ? List.of() : without(older, older.size() - room);
-        }
-        length = reading.jumps ? 0 : length;
+        run.stream()
+                .filter(entry -> entry.sequence < reading.entries.getFirst().sequence)
+                .forEach(older::add);
+        long room = jumps ? 0 : room(first, until, reading.entries.size());
+        carried = without(older, (int) Math.max(0, older.size() - room));
+        length = jumps ? 0 : length;
         run = reading.entries;
-        hasTaken |= !run.isEmpty();
-        leap = run.isEmpty() ? leap : null;
-        spliced |= reading.seam == Seam.MARKED;
-        spliced |= !run.isEmpty() && (reading.hasSkipped || (last == null && addedDiscontinuities != 0));
+        spliced |= (reading.hasSkipped && !run.isEmpty())
+                || !carried.isEmpty()
+                || (type.equals("EVENT") && !source.has(TYPE));
         asWritten = reading.all;
         trailer = reading.lines;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
@@ -433,15 +470,93 @@ final class LiveWindow {
                         >= PageSizes.here().unsealed() + PageSizes.here().abridged()) {
             sealBefore(Long.MIN_VALUE);
         }
-        return reading.seam;
+    }
+
+    /** How many segments stay before the {@code listed} ones of this run. Nothing else makes the window shorter, but a jump. */
+    private long room(long first, long until, int listed) {
+        if (keepsAll()) {
+            return Long.MAX_VALUE;
+        }
+        // As many stay as the encoder still lists before this run, or as fill the window that players had.
+        long wanted = Math.max(0, Math.max(runStart - first, (long) length - listed));
+        return until <= heldUntil ? Math.max(wanted, MOST_HELD) : first > runStart ? 0 : wanted;
+    }
+
+    /**
+     * Whether it is an event, whose past only grows. One need not say so, and with {@code -hls_list_size 0} does not. So it is one
+     * until its encoder is seen to drop a segment, and a restart does not count as that.
+     */
+    synchronized boolean keepsAll() {
+        return slidLength == 0 || saysEvent();
+    }
+
+    synchronized boolean saysEvent() {
+        return type.equals("EVENT") || type.equals("VOD");
+    }
+
+    private void noteKind(Playlist source, long first, long until, boolean restarted) {
+        PlaylistLine stated = source.find(TYPE);
+        type = type.equals("EVENT") ? type : stated == null ? "" : stated.value();
+        // A run of one segment may have been followed by another, at the next number.
+        boolean isCertain = slidLength > 0 || until - first > 1 || first - runStart > 1;
+        if (!restarted && listedFrom >= 0 && first > listedFrom && isCertain) {
+            if (slidLength == 0 && type.equals("EVENT")) {
+                title.notices.accept(path + " has said that it is an EVENT, so players keep the segments that it drops;"
+                        + " for a channel without an end, leave that tag out and unpublish it first");
+            }
+            slidLength = Math.max(1, until - first);
+        } else if (until - first > 2 * slidLength) {
+            slidLength = 0;
+        }
+        listedFrom = first;
+    }
+
+    /** Whether a listing of so many segments, none of which players have had, may be the last one's after it has slid. */
+    synchronized boolean maySlideTo(int listed, boolean othersSlide) {
+        Entry last = last();
+        long before = last == null
+                ? 0
+                : listedFrom >= 0
+                        ? last.sourceSequence + 1 - listedFrom
+                        : slidLength > 0 ? slidLength : last.sequence + 1 - firstSequence();
+        // One that has not been seen to slide may be an event that does not say so, if it begins where encoders do.
+        boolean maySlide = slidLength > 0 || (!saysEvent() && (othersSlide || before <= 1 || firstSequence() > 1));
+        return maySlide && listed > before / 2;
+    }
+
+    /** The encoder has dropped segments that this window has not seen. */
+    synchronized void onSlidPast(int listed) {
+        slidLength = listed;
+    }
+
+    /** How many segments it lists, but for sealed ones. */
+    synchronized int length() {
+        return carried.size() + run.size();
+    }
+
+    /** For a successor's {@link #adopt}. */
+    synchronized long slidLength() {
+        return slidLength;
+    }
+
+    /** The players' number of its oldest segment. */
+    synchronized long firstSequence() {
+        List<Entry> oldest = carried.isEmpty() ? run : carried;
+        return !sealed.isEmpty() ? sealed.firstSequence() : oldest.isEmpty() ? 0 : oldest.getFirst().sequence;
+    }
+
+    /** Its newest segment, which may be a gap. */
+    @Nullable
+    synchronized Entry last() {
+        List<Entry> newest = run.isEmpty() ? carried : run;
+        return newest.isEmpty() ? null : newest.getLast();
     }
 
     /** Whether nothing that it has is to change or to slide out, as far as can be told. */
     synchronized boolean maySeal() {
         return title.maySeal()
-                && !hasSlid
+                && keepsAll()
                 && !run.isEmpty()
-                && (carried.isEmpty() || keepsCarried)
                 && !showsPromises()
                 && !hasUnshown()
                 && !sequel.isWaiting();
@@ -496,86 +611,55 @@ final class LiveWindow {
         return entries;
     }
 
-    /**
-     * An event need not say that it is one, and with {@code -hls_list_size 0} does not. So a takeover drops nothing of a long window
-     * until its encoder drops something or restarts.
-     */
-    private boolean mayBeEvent(long first, boolean restarted, List<Entry> older, List<Entry> newer) {
-        firstAtTakeover = hasTaken ? firstAtTakeover : first;
-        isTakenOver &= first == firstAtTakeover && !(hasTaken && restarted);
-        return isTakenOver
-                && sealedMs
-                                + Stream.concat(older.stream(), newer.stream())
-                                        .mapToLong(entry -> entry.segment.durationMs())
-                                        .sum()
-                        >= LiveBacklog.MOST_AT_START_MS;
+    /** Adds what comes between these and the next run. */
+    private void close(List<Entry> entries, @Nullable Remnant remnant, List<Gap> gaps) {
+        if (remnant != null) {
+            Entry gap = gapAfter(entries.getLast(), new Gap(1, entries.getLast().discontinuities));
+            entries.add(remnant.media().length == 0 ? gap : unfinished(gap, remnant));
+        }
+        gaps.forEach(gap -> entries.add(gapAfter(entries.getLast(), gap)));
     }
 
-    /**
-     * Gaps that take no time, up to the players' number of a run's first segment. A fallback has the encoder's numbers, and hls.js
-     * stops for good if its window has one of them for another file than the gateway's had. So the few that an encoder has skipped
-     * are filled, and one that has gone back a few is left a whole window behind.
-     */
-    private static List<Entry> fillersAfter(Entry last, long next) {
-        if (next - last.sequence > MOST_FILLED) {
-            return List.of();
-        }
-        return LongStream.range(last.sequence + 1, next)
-                .mapToObj(number -> new Entry(
-                        number,
-                        number,
-                        last.discontinuities,
-                        false,
-                        last.state,
-                        last.mapKeys,
-                        List.of(new PlaylistLine(0, GAP), new PlaylistLine(0, "#EXTINF:0.001,")),
-                        made(PlaylistReader.gapLike(last.uri.line.text())),
-                        new Segment(null, 0, 1, true),
-                        null))
-                .toList();
+    private static Entry gapAfter(Entry last, Gap gap) {
+        return new Entry(
+                last.sequence + 1,
+                last.sequence + 1,
+                gap.discontinuities(),
+                gap.discontinuities() > last.discontinuities,
+                last.state,
+                last.mapKeys,
+                List.of(new PlaylistLine(0, GAP), lengthTag(gap.durationMs())),
+                made(PlaylistReader.gapLike(last.uri.line.text())),
+                new Segment(null, 0, gap.durationMs(), true),
+                null);
     }
 
-    /** The next update begins another run. It follows what players may have had of this one's unfinished segment. */
-    void closeRun(@Nullable Remnant remnant) {
-        List<Entry> newest = run.isEmpty() ? carried : run;
-        Entry gap = remnant == null || newest.isEmpty()
-                ? null
-                : fillersAfter(newest.getLast(), newest.getLast().sequence + 2).getFirst();
-        if (gap == null || remnant == null || remnant.media().length == 0) {
-            closing = gap;
-            return;
-        }
+    private Entry unfinished(Entry gap, Remnant remnant) {
         String uri = Reference.prefixed(
                 gap.uri.line.text(), "unfinished-" + Integer.toHexString(Crc.of(remnant.media())) + "-");
         Reference file = Reference.whole(Reference.Kind.SEGMENT, Locator.folderOf(path) + uri, null, path);
-        closing = new Entry(
+        return new Entry(
                 gap.sequence,
                 gap.sourceSequence,
                 gap.discontinuities,
                 false,
                 gap.state,
                 gap.mapKeys,
-                List.of(new PlaylistLine(0, "#EXTINF:" + BigDecimal.valueOf(remnant.durationMs(), 3) + ",")),
+                List.of(lengthTag(remnant.durationMs())),
                 Listed.of(new PlaylistLine(0, uri), title.files.placeAside(file, remnant.media())),
                 new Segment(file, 0, remnant.durationMs(), false),
                 null);
     }
 
-    /** The players' number after those that were adopted. */
-    long nextAdopted() {
-        return carried.isEmpty() ? 0 : carried.getLast().sequence + 1;
+    private static PlaylistLine lengthTag(int durationMs) {
+        return new PlaylistLine(0, "#EXTINF:" + BigDecimal.valueOf(durationMs, 3) + ",");
     }
 
-    /** How many of those have content, without the first after each seam, which may repeat a moment. */
+    /** How many adopted segments have content, without the first after each seam, which may repeat a moment. */
     long adoptedMoments() {
         return carried.stream()
                 .filter(entry -> entry.uri.placed != null && !entry.discontinuous)
                 .count();
-    }
-
-    /** The run that follows a leap is to begin at this number of the players'. */
-    void landAt(long sequence) {
-        landing = sequence;
     }
 
     /** The encoder's segment of this number was the first that the last update took at the edge. */
@@ -584,12 +668,6 @@ final class LiveWindow {
         if (entry != null) {
             sequel.onTaken(entry.sequence);
         }
-    }
-
-    /** How many players have had, at the newest segment. */
-    long discontinuities() {
-        List<Entry> newest = run.isEmpty() ? carried : run;
-        return newest.isEmpty() ? 0 : newest.getLast().discontinuities;
     }
 
     /** How many more discontinuities players have had than the encoder counts, at the newest segment. */
@@ -662,19 +740,20 @@ final class LiveWindow {
             Placed placed = file == null || item.gap() ? null : places.apply(file);
             if (item.line().isUri()) {
                 segments.put(number++, placed);
-            } else if (placed != null) {
-                placedTags.put(item.line().number(), Listed.of(item.line(), placed));
+            } else if (file != null) {
+                placedTags.put(
+                        item.line().number(),
+                        placed == null ? new Listed(item.line(), null, file) : Listed.of(item.line(), placed));
             }
         }
         promises = Promises.ALL; // Its gaps are marked already.
-        Reading reading =
-                new Reading(published, new LiveTags.Placing(placedTags, Map.of()), segments, null, false, null);
+        Reading reading = new Reading(published, new LiveTags.Placing(placedTags, Map.of()), segments, null, null);
         published.items().forEach(reading::add);
         return reading;
     }
 
     /** Starts from the text that another publisher gave players, whose files have been adopted, and returns its segments. */
-    List<LivePast.Had> adopt(String text, Adoption from) {
+    List<Entry> adopt(String text, long itsSlidLength, Adoption from) {
         Leap ahead = from.leap();
         Playlist published = PublishedNames.read(path, text);
         Reading reading = readPublished(published, file -> title.files.find(file.path(), file.offset()));
@@ -698,13 +777,12 @@ final class LiveWindow {
         promises = new Promises(unread.getMin(), unread.getMax());
         shownPromises = promises;
         spliced = !carried.isEmpty();
-        leap = ahead;
         hasLeapt = ahead != null;
-        isTakenOver = true;
+        slidLength = itsSlidLength;
+        PlaylistLine stated = published.find(TYPE);
+        type = stated == null ? "" : stated.value();
         targetDurationS = published.number("EXT-X-TARGETDURATION");
-        return carried.stream()
-                .map(entry -> new LivePast.Had(entry.sourceSequence, entry.segment.reference(), entry.uri.placed, true))
-                .toList();
+        return carried;
     }
 
     /**
@@ -730,8 +808,7 @@ final class LiveWindow {
         sealed.edit(text -> title.stowage.abridge(path, text));
         sealedSequel.edit(text -> title.stowage.abridge(TitleIndex.SEQUEL_NOTE + path, text));
         if (!entries.isEmpty()) {
-            long first = sealed.isEmpty() ? entries.getFirst().sequence : sealed.firstSequence();
-            sequel.note(title.notes, path, first, end, from -> {
+            sequel.note(title.notes, path, firstSequence(), end, from -> {
                 if (!sealedSequel.isEmpty()) {
                     return text(sealedSequel, entries);
                 }
@@ -766,17 +843,6 @@ final class LiveWindow {
                 .orElse(null);
     }
 
-    private static boolean hasDiscontinuity(Playlist source, long from, long until) {
-        long number = source.number("EXT-X-MEDIA-SEQUENCE");
-        for (Item item : source.items()) {
-            number += item.line().isUri() ? 1 : 0;
-            if (number >= from && number < until && item.line().tag().equals(DISCONTINUITY)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** The lines of so many segments, and those after them unless they belong to a further one. */
     private static List<Item> upTo(Playlist source, long segments) {
         List<Item> items = source.items();
@@ -806,10 +872,12 @@ final class LiveWindow {
     }
 
     private List<PlaylistLine> header() {
-        return asWritten.stream()
-                .map(Listed::line)
-                .filter(PlaylistLine::isHeader)
-                .toList();
+        List<PlaylistLine> header = new ArrayList<>();
+        asWritten.stream().map(Listed::line).filter(PlaylistLine::isHeader).forEach(header::add);
+        if (type.equals("EVENT") && header.stream().noneMatch(line -> line.tag().equals(TYPE))) {
+            header.add(new PlaylistLine(0, "#" + TYPE + ":" + type));
+        }
+        return header;
     }
 
     static Listed made(String text) {
@@ -831,14 +899,11 @@ final class LiveWindow {
         private int lengthAt;
 
         private List<Listed> mapKeys = List.of();
-        private List<Entry> fillers = List.of();
         private LiveSeams.Owed owed = LiveSeams.Owed.NOTHING;
-        private Seam seam = Seam.NONE;
 
         /** By the encoder's number; null for a gap. */
         private final Map<Long, Placed> fresh;
 
-        private final @Nullable Long added;
         private final boolean isDated;
 
         /** The cues among segments that players do not get. They may be about later ones. */
@@ -849,11 +914,10 @@ final class LiveWindow {
         private boolean hasSkipped;
         private boolean isAbridged;
 
-        /** Whether the run starts afresh, after a lost window or as the other playlists number it, and not spliced onto the last. */
-        private boolean jumps;
+        /** Of the next new segment, if that begins a run. */
+        private @Nullable Landing landing;
 
         private long sourceSequence;
-        private boolean restarted;
         private boolean discontinuous;
         private Skipped skipped = new Skipped();
 
@@ -862,16 +926,14 @@ final class LiveWindow {
                 LiveTags.Placing placedTags,
                 Map<Long, Placed> fresh,
                 @Nullable Entry before,
-                boolean restarted,
-                @Nullable Long added) {
+                @Nullable Landing landing) {
             this.source = source;
-            this.added = added;
+            this.landing = landing;
             this.isDated = source.has(DATE);
             this.sourceDiscontinuities = source.number("EXT-X-DISCONTINUITY-SEQUENCE");
             this.placedTags = placedTags;
             this.fresh = fresh;
             this.before = before;
-            this.restarted = restarted;
             this.sourceSequence = source.number("EXT-X-MEDIA-SEQUENCE");
         }
 
@@ -912,9 +974,9 @@ final class LiveWindow {
             }
             if (entry != null) {
                 // The encoder's text has one tag for a key or map whose bytes have changed, and players need both.
-                spliced |= entry.state.stream().anyMatch(this::isOutdated);
+                spliced |= entry.state.stream().anyMatch(tag -> tag.promised != null || isOutdated(tag));
                 // ffmpeg and nginx-rtmp forget a discontinuity once its tag has slid out, and a number may not change.
-                spliced |= entry.discontinuities != sourceDiscontinuities;
+                spliced |= entry.discontinuities != sourceDiscontinuities || entry.sequence != sourceSequence;
                 if (entry.uri.placed == null && !item.gap() && !promises.cover(entry.sequence)) {
                     all.add(made(GAP));
                     lines.add(new PlaylistLine(0, GAP));
@@ -957,43 +1019,18 @@ final class LiveWindow {
 
         private Entry newEntry(Item item) {
             Entry last = before;
-            long inStep = sourceDiscontinuities + (added == null ? 0 : added);
-            long due = restarted || sourceSequence >= owed.from() ? owed.discontinuities() : 0;
-            boolean marks = restarted || (last != null && last.discontinuities < due && !discontinuous);
-            boolean isSeam = discontinuous || marks;
-            // Its own encoder may have marked the same restart.
-            boolean isLevel = last == null || (due > 0 && last.discontinuities + (discontinuous ? 1 : 0) >= due);
-            seam = last != null && marks ? Seam.MARKED : isLevel ? Seam.JOINED : seam;
-            owed = marks || isLevel ? LiveSeams.Owed.NOTHING : owed;
-            long sequence = last == null ? sourceSequence : last.sequence + 1;
-            long count = last == null ? Math.max(inStep, isSeam ? 1 : 0) : last.discontinuities + (isSeam ? 1 : 0);
-            if (last != null && restarted && added != null) {
-                long ahead = sourceSequence - last.sourceSequence;
-                jumps = inStep > count || (inStep == last.discontinuities && ahead > 1);
-                if (jumps) {
-                    seam = Seam.JOINED;
-                    isSeam = discontinuous;
-                    sequence = last.sequence + Math.max(closing == null ? 1 : 2, ahead);
-                    count = inStep;
-                }
-            }
-            if (last != null && restarted && leap != null) {
-                jumps = leap.isWindowLost();
-                fillers = fillersAfter(last, landing);
-                sequence += fillers.size();
-            } else if (last != null && restarted && !jumps) {
-                boolean hasGoneBack = hasTaken
-                        && sourceSequence > 1
-                        && source.number("EXT-X-MEDIA-SEQUENCE")
-                                        + source.segments().size()
-                                <= last.sourceSequence;
-                long ahead = hasGoneBack && title.hasFallback
-                        ? title.seams.clearance(count, sequence - sourceSequence, length)
-                        : 0;
-                Entry end = Objects.requireNonNullElse(closing, last);
-                fillers = Stream.concat(Stream.ofNullable(closing), fillersAfter(end, sourceSequence + ahead).stream())
-                        .toList();
-                sequence += fillers.size();
+            Landing start = landing;
+            boolean isSeam = discontinuous;
+            long sequence = sourceSequence;
+            long count = sourceDiscontinuities;
+            if (start != null) {
+                isSeam = start.isMarked();
+                sequence = start.sequence();
+                count = start.discontinuities();
+            } else if (last != null) {
+                isSeam |= sourceSequence >= owed.from() && last.discontinuities < owed.discontinuities();
+                sequence = last.sequence + 1;
+                count = last.discontinuities + (isSeam ? 1 : 0);
             }
             addedDiscontinuities = count - sourceDiscontinuities;
             before = new Entry(
@@ -1007,7 +1044,7 @@ final class LiveWindow {
                     uriOf(item, sequence),
                     item.segment(),
                     date(item, count));
-            restarted = false;
+            landing = null;
             return before;
         }
 
@@ -1041,7 +1078,7 @@ final class LiveWindow {
                 return null;
             }
             Instant date = nextDate;
-            if (date == null || restarted) {
+            if (date == null || landing != null) {
                 Instant begun = title.dates.begin(source, sourceSequence);
                 date = date == null || begun.isAfter(date) ? begun : date;
             }

@@ -4,7 +4,6 @@ import hearthcast.client.index.TitleIndex;
 import hearthcast.common.process.Ambient;
 import java.time.Duration;
 import java.time.InstantSource;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a programme's numbers beyond any that another publisher can have given players out of this one's sight. A number may
@@ -24,12 +23,6 @@ public final class Leap {
     /** It is as long again for each such time since the last known index. Segments of half a second use 86,400 numbers in it. */
     private static final Duration COVERS = Duration.ofHours(12);
 
-    /** An index or an encoder may catch one rendition this many segments ahead of another. */
-    private static final int APART = 2;
-
-    /** A playlist's first segment after its past, by the encoder's number and by the players'. */
-    private record Landing(long number, long sequence) {}
-
     private final InstantSource calendar;
     /** By that calendar. */
     private final long writtenMs;
@@ -38,7 +31,6 @@ public final class Leap {
     private final int breaks;
     private final boolean isWindowLost;
     private final String start = newStart();
-    private @Nullable Landing first;
 
     /** @param from the last index that is known, which may come from a disk of any age */
     public Leap(InstantSource calendar, TitleIndex from, long ageMs, boolean isWindowLost) {
@@ -77,16 +69,6 @@ public final class Leap {
     /** Whether the origins have lost what was listed before it. */
     public boolean isWindowLost() {
         return isWindowLost;
-    }
-
-    /**
-     * The encoder's number that a playlist's next sequence number is for, where it would take {@code number} by itself. Playlists that
-     * were numbered alike land alike, so that players can still switch between them.
-     */
-    public synchronized long land(long sequence, long number) {
-        first = first == null ? new Landing(number, sequence) : first;
-        long ahead = sequence - first.sequence;
-        return Math.abs(ahead) > APART || Math.abs(number - first.number) > APART ? number : first.number + ahead;
     }
 
     /** The leap is longer by as many as one playlist has, so that even its oldest segment is beyond. */

@@ -137,7 +137,12 @@ public final class LiveFiles {
             return size() == other.size() && Arrays.equals(sha256, other.sha256);
         }
 
-        /** The same, but of another publisher's older segments only the index's checksum is known, or just the size. */
+        /** By their first pieces' checksums, which an adopted index has too. */
+        public boolean seemsSame(Placed other) {
+            return size() == other.size() && first().checksum() == other.first().checksum();
+        }
+
+        /** Like {@link #begins}, but of another publisher's older segments only the index's checksum is known, or just the size. */
         public boolean seemsToBegin(byte[] content) {
             if (sha256.length > 0) {
                 return begins(content);
@@ -475,17 +480,24 @@ public final class LiveFiles {
     /** Places a key, an initialisation segment or a side file, unless it has a place. */
     public synchronized Placed place(Reference reference, byte[] content) {
         checkKind(reference);
-        Placed placed = known(reference, content);
-        if (placed == null) {
-            placed = new Placed();
-            if (reference.kind() == Kind.KEY) {
-                placed.pieces.add(send(TrackLayout.KEY_TRACK, 0, content));
-            } else if (content.length <= MAX_INLINE_BYTES) {
-                placed.pieces.add(inline(content));
-            }
-        }
+        Placed placed = Objects.requireNonNullElseGet(known(reference, content), () -> beside(reference, content));
         placed.key = reference.kind() == Kind.KEY ? content : null;
         return register(reference, placed, content);
+    }
+
+    /** The same under a name that players already have, and that no other file has had. */
+    public synchronized void placePromised(Reference reference, byte[] content) {
+        register(reference, 0, beside(reference, content), content);
+    }
+
+    private Placed beside(Reference reference, byte[] content) {
+        Placed placed = new Placed();
+        if (reference.kind() == Kind.KEY) {
+            placed.pieces.add(send(TrackLayout.KEY_TRACK, 0, content));
+        } else if (content.length <= MAX_INLINE_BYTES) {
+            placed.pieces.add(inline(content));
+        }
+        return placed;
     }
 
     /**
@@ -552,14 +564,22 @@ public final class LiveFiles {
         return owed.containsValue(track);
     }
 
-    /** Places a segment of one piece behind the edge: at this sequence if that is free, and else where only a manifest leads to it. */
-    public synchronized Placed placeEarlier(Reference reference, byte[] content, int track, int sequence) {
-        if (!useEarlier(track, sequence)) {
-            return Objects.requireNonNullElseGet(known(reference, content), () -> placeAside(reference, content));
-        }
+    /**
+     * Places a segment of one piece behind the edge: at this sequence if that is free, and else where only a manifest leads to it.
+     *
+     * @param isPromised whether players have its name already, without a version
+     */
+    public synchronized Placed placeEarlier(
+            Reference reference, boolean isPromised, byte[] content, int track, int sequence) {
+        Placed known = known(reference, content);
         Placed placed = new Placed();
-        placed.pieces.add(send(track, sequence, 0, content));
-        return register(reference, placed, content);
+        if (useEarlier(track, sequence)) {
+            placed.pieces.add(send(track, sequence, 0, content));
+        } else if (known != null) {
+            return known;
+        }
+        boolean keepsName = isPromised && find(reference.path(), reference.offset()) == null;
+        return register(reference, keepsName ? 0 : versionFor(reference, content), placed, content);
     }
 
     /** Players have been promised a content under this name, so any other needs a version. */
@@ -822,22 +842,34 @@ public final class LiveFiles {
     }
 
     private Placed register(Reference reference, Placed placed, byte[] content) {
-        String path = reference.path();
-        int version = newestVersions.getOrDefault(path, 0);
-        var nearest = named.getOrDefault(versioned(path, version), new TreeMap<>())
-                .lowerEntry(reference.offset() + Math.max(1, content.length));
-        if (nearest == null) {
-            version = Math.max(version, spent.freeVersion(path));
-        } else if (nearest.getKey() + Math.max(1, nearest.getValue().size()) > reference.offset()) {
-            version +=
-                    nearest.getKey() == reference.offset() && nearest.getValue().is(content) ? 0 : 1;
-        }
-        version += reference.offset() < stowedUntil.getOrDefault(versioned(path, version), 0L) ? 1 : 0;
+        return register(reference, versionFor(reference, content), placed, content);
+    }
+
+    private Placed register(Reference reference, int version, Placed placed, byte[] content) {
         extend(placed, content);
         placed.version = version;
-        newestVersions.put(path, version);
-        named.computeIfAbsent(versioned(path, version), _ -> new TreeMap<>()).put(reference.offset(), placed);
+        newestVersions.merge(reference.path(), version, Math::max);
+        named.computeIfAbsent(versioned(reference.path(), version), _ -> new TreeMap<>())
+                .put(reference.offset(), placed);
         return placed;
+    }
+
+    /** The newest that is at hand, if these bytes fit into it. Later ones may be stowed or forgotten, and only {@link #spent} has those. */
+    private int versionFor(Reference reference, byte[] content) {
+        String path = reference.path();
+        int version = newestVersions.getOrDefault(path, 0);
+        String name = versioned(path, version);
+        var nearest =
+                named.getOrDefault(name, new TreeMap<>()).lowerEntry(reference.offset() + Math.max(1, content.length));
+        if (nearest == null) {
+            return Math.max(version, spent.freeVersion(path));
+        }
+        boolean overlaps = nearest.getKey() + Math.max(1, nearest.getValue().size()) > reference.offset();
+        boolean fits = reference.offset() >= stowedUntil.getOrDefault(name, 0L)
+                && (!overlaps
+                        || (nearest.getKey() == reference.offset()
+                                && nearest.getValue().is(content)));
+        return fits ? version : Math.max(version + 1, spent.freeVersion(path));
     }
 
     private Piece send(int track, long offset, byte[] content) {

@@ -59,7 +59,6 @@ public final class LiveTitle {
     public final LiveTimestamps timestamps;
     public final LiveDates dates;
     public final LiveParts parts;
-    public final LiveSeams seams = new LiveSeams();
     final LiveMixing mixing = new LiveMixing(PAST_SEGMENTS);
     public final Consumer<String> notices;
     public final InstantSource calendar;
