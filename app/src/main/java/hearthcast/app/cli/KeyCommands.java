@@ -160,7 +160,10 @@ public final class KeyCommands {
          * it. Turn it on when a server is gone for good, or a theft cannot wait. It lifts a refusal, and no gain was
          * measured. See journal/keys.md.
          */
-        @Option(names = "--force", description = "Goes on even if some servers have not received the new key.")
+        @Option(
+                names = "--force",
+                description =
+                        "Goes on even if some servers, or for a manifest key homes, have not received the new key.")
         boolean force;
 
         /** A new admin token needs neither control nor the old token, which may be lost. */

@@ -19,7 +19,9 @@ import hearthcast.core.catalog.Track;
 import hearthcast.daemon.admin.KeyWatch;
 import hearthcast.origin.host.Resigning;
 import hearthcast.server.control.ControlClient;
+import hearthcast.server.control.HomeRollout;
 import hearthcast.server.control.SealedPassKeys;
+import hearthcast.server.directory.DirectorySupply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -102,6 +104,9 @@ final class KeyReplacement {
             requireReady(
                     "needs a copy of " + newFile() + " and " + cluster.joinFile(),
                     lacking(spec.servers(), status -> status.sum(KeyWatch.MISSING, label) == 0));
+            if (kind == KeyKind.MANIFEST && !force) {
+                awaitHomes(spec);
+            }
             take(Rotation.Step.USE, new byte[0]);
         }
         if (kind == KeyKind.MANIFEST) {
@@ -227,6 +232,23 @@ final class KeyReplacement {
         requireReady(
                 "has not heard of the new key",
                 control.awaitRollout(version, OperatorCommand.SPREAD_LIMIT).missing());
+    }
+
+    /** A home takes what an unknown key has signed for forged, and a whole audience would then ask for the key at once. */
+    private void awaitHomes(ClusterSpec spec) throws IOException {
+        List<Server> schedulers = spec.servers().stream()
+                .filter(server -> server.role() == Role.SCHEDULER)
+                .toList();
+        long roundMs = ServerSurvey.of(client, schedulers, TIMEOUT).answers().values().stream()
+                .mapToLong(status -> (long) (1e3 * status.sum(DirectorySupply.POLL_ROUND)))
+                .max()
+                .orElse(0);
+        if (roundMs > TIMEOUT.toMillis()) {
+            command.warn("waiting " + roundMs / 1_000 + " s for homes to hear of the new key; --force does not wait");
+        }
+        Pause.of(Duration.ofMillis(roundMs));
+        HomeRollout told = control.awaitPlayers(control.listing().version());
+        requireReady("has homes that have not heard of the new key", told.behind());
     }
 
     private List<Server> lacking(List<Server> servers, Predicate<ServerStatus> isReady) {

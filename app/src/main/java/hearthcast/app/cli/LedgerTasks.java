@@ -72,9 +72,6 @@ final class LedgerTasks {
                 throw new UncheckedIOException(e);
             }
             out.flush();
-            if (standard.checkError() || System.out.checkError()) {
-                throw new BadInput("cannot write all of the result to standard output");
-            }
         }
 
         abstract void run(LedgerClient ledger, PrintWriter out) throws IOException;

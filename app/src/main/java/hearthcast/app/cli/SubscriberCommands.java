@@ -81,9 +81,6 @@ final class SubscriberCommands {
                 throw new BadInput(ControlClient.OTHER_TOKEN_KEY);
             }
             int added = issuer.issue(file, out::print, this::warn);
-            if (out.checkError() || System.out.checkError()) {
-                throw new BadInput("cannot write all the tokens to standard output; run this again");
-            }
             command.commandLine()
                     .getErr()
                     .println("New devices: " + added + ". Keep the tokens secret, and back up " + files.folder() + ".");

@@ -2,7 +2,12 @@ package hearthcast.app.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.server.bootstrap.NewCluster;
+import hearthcast.server.control.TestCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -165,5 +170,21 @@ class CommandLineTest {
         return Program.hearthcast(Stream.of(line.split(" "))
                 .map(word -> word.replace("@", folder.toString()))
                 .toArray(String[]::new));
+    }
+
+    @Test
+    void aCommandWhoseOutputIsCutShortFails(@TempDir Path folder) throws IOException {
+        NewCluster.init(folder, TestCluster.builder().build());
+        PrintWriter full = new PrintWriter(Writer.nullWriter());
+        full.close();
+        StringWriter err = new StringWriter();
+
+        int status = Main.commandLine()
+                .setOut(full)
+                .setErr(new PrintWriter(err))
+                .execute("targets", "--cluster", folder.toString());
+
+        assertThat(status).isNotZero();
+        assertThat(err.toString()).contains("cannot write all of the result");
     }
 }

@@ -3,6 +3,7 @@ package hearthcast.app.cli;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
@@ -30,6 +31,7 @@ import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.publisher.upload.OriginClient;
 import hearthcast.server.control.TestCluster;
+import hearthcast.server.directory.DirectorySupply;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.transport.media.Location;
 import hearthcast.transport.media.Signer;
@@ -252,6 +254,32 @@ class KeyRotationTest {
                     .hasSizeGreaterThan(1)
                     .extracting(Title::id)
                     .isSubsetOf(read);
+        }
+    }
+
+    @Test
+    void aManifestKeyIsNotUsedUntilHomesHaveHadTheirPolls() throws Exception {
+        try (Resources running = new Resources()) {
+            TestCluster cluster = running.add(new TestCluster(temp.resolve("servers")));
+            operator = cluster.dir().path();
+            Server busy = cluster.dir().spec().regions().getFirst().schedulers().getFirst();
+            for (Server server : cluster.dir().spec().servers()) {
+                if (server.role() != Role.CONTROL && !server.equals(busy)) {
+                    running.add(cluster.follow(server));
+                }
+            }
+            AdminServer admin = running.add(AdminServer.start(cluster.dir(), busy));
+            admin.metrics().gauge("directory_version", "Control's.", () -> (double)
+                    assertDoesNotThrow(() -> cluster.control().listing().version()));
+            admin.metrics().gauge(DirectorySupply.POLL_ROUND, "As in a large fleet.", () -> 5);
+            admin.ready();
+
+            long beganMs = System.currentTimeMillis();
+            Program outcome = run("rotate-keys", "--manifest-key");
+
+            assertThat(outcome.output()).contains("Give publishers");
+            assertThat(outcome.err()).contains("waiting 5 s for homes");
+            assertThat(cluster.control().listing().version()).isGreaterThan(beganMs + 5_000);
         }
     }
 

@@ -9,6 +9,7 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.Trust;
 import hearthcast.client.cluster.TrustStore;
 import hearthcast.common.io.Json;
 import hearthcast.common.tls.Tls;
@@ -44,7 +45,10 @@ public final class AdminClient implements AutoCloseable {
     public static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
 
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration ROTATIONS_TIMEOUT = Duration.ofSeconds(2);
+
+    /** For silence, since the answer is paced by the cap. */
+    private static final Duration ROTATIONS_TIMEOUT = Duration.ofSeconds(3);
+
     private static final int ROTATION_SOURCES = 3;
     private static final int MAX_REPLY_BYTES = 64 << 20;
     private static final int MAX_MESSAGE_BYTES = 1_000;
@@ -205,7 +209,8 @@ public final class AdminClient implements AutoCloseable {
     private static boolean learnsMoreThan(int known, TrustStore store, URI called) {
         List<URI> sources = new ArrayList<>(store.sources());
         Collections.shuffle(sources);
-        try (AdminClient anonymous = new AdminClient(new Connections(Tls.unchecked()), null, null, ROTATIONS_TIMEOUT)) {
+        try (AdminClient anonymous =
+                new AdminClient(new Connections(Tls.unchecked()), null, null, ROTATIONS_TIMEOUT, () -> {})) {
             for (URI source : Hosts.everyAddress(
                     Stream.concat(sources.stream().limit(ROTATION_SOURCES), Stream.of(called.resolve(TrustStore.ROUTE)))
                             .toList())) {
@@ -213,8 +218,12 @@ public final class AdminClient implements AutoCloseable {
                     break;
                 }
                 try {
-                    Rotation[] all = anonymous.get(source, DEFAULT_MAX_BODY_BYTES, Rotation[].class);
-                    store.learn(Stream.ofNullable(all).flatMap(Stream::of).toList());
+                    Trust asking = store.now();
+                    URI uri = source.resolve(TrustStore.ROUTE + "?" + TrustStore.KNOWN + "="
+                            + asking.rotations().size());
+                    Rotation[] sent = anonymous.get(uri, DEFAULT_MAX_BODY_BYTES, Rotation[].class);
+                    store.learn(
+                            asking, Stream.ofNullable(sent).flatMap(Stream::of).toList());
                 } catch (IOException | BadInput | IllegalArgumentException unusable) {
                     // The next may do, and the caller hears of the first failure.
                 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -21,6 +22,9 @@ import tools.jackson.core.JacksonException;
 public final class TrustStore {
     /** The route on which servers give every rotation to a caller who can no longer check their certificate. */
     public static final String ROUTE = "/directory/rotations";
+
+    /** A parameter of that, and of a poll: how many rotations the caller has, which it need not be sent. A server of 0.7.0 sends all. */
+    public static final String KNOWN = "known";
 
     private static final Logger LOG = LoggerFactory.getLogger(TrustStore.class);
 
@@ -86,6 +90,13 @@ public final class TrustStore {
         }
         listeners.forEach(Runnable::run);
         files.forEach((file, writer) -> writer.execute(() -> store(file, next)));
+    }
+
+    /** The same for a server's answer to a caller that had the {@link #KNOWN} rotations of {@code asking}. */
+    public void learn(Trust asking, List<Rotation> sent) {
+        List<Rotation> known = asking.rotations();
+        boolean isWhole = known.isEmpty() || sent.isEmpty() || known.getFirst().equals(sent.getFirst());
+        learn(isWhole ? sent : Stream.concat(known.stream(), sent.stream()).toList());
     }
 
     private static void store(Path file, Trust trust) {

@@ -85,15 +85,16 @@ public final class DirectoryFetcher {
 
     /** Control must outrank {@code seen} as well as what is known. */
     public DirectoryOffer poll(URI source, @Nullable Listing known, long seen, long waitMs) throws IOException {
+        Trust asking = trust.now();
         long after = standingVersion(known);
         byte[] body = get(
                 client.withTimeout(TIMEOUT.plusMillis(waitMs)),
                 source,
-                DirectoryOffer.HEAD + query(after) + "&seen=" + Math.max(after, seen) + "&wait_ms=" + waitMs);
+                DirectoryOffer.HEAD + query(after, asking) + "&seen=" + Math.max(after, seen) + "&wait_ms=" + waitMs);
         try {
             DirectoryOffer offer = Json.MAPPER.readValue(body, DirectoryOffer.class);
             if (offer != null) {
-                learnRotations(offer);
+                learnRotations(asking, offer);
                 return offer;
             }
         } catch (JacksonException e) {
@@ -104,19 +105,21 @@ public final class DirectoryFetcher {
 
     /** A home's poll. */
     ExcerptReply excerpt(@Nullable Excerpt known, String parameters, Carrier carrier) throws IOException {
+        Trust asking = trust.now();
         ExcerptReply reply =
-                ExcerptReply.parse(carrier.get(ExcerptReply.POLL + query(standingVersion(known)) + parameters));
-        learnRotations(reply.offer());
+                ExcerptReply.parse(carrier.get(ExcerptReply.POLL + query(standingVersion(known), asking) + parameters));
+        learnRotations(asking, reply.offer());
         return reply;
     }
 
-    private String query(long after) {
-        return "?after=" + after + "&rotations=" + trust.now().rotations().size();
+    private static String query(long after, Trust asking) {
+        int known = asking.rotations().size();
+        return "?after=" + after + "&rotations=" + known + (known == 0 ? "" : "&" + TrustStore.KNOWN + "=" + known);
     }
 
-    private void learnRotations(DirectoryOffer offer) throws IOException {
+    private void learnRotations(Trust asking, DirectoryOffer offer) throws IOException {
         try {
-            trust.learn(offer.rotations());
+            trust.learn(asking, offer.rotations());
         } catch (IllegalArgumentException e) {
             throw new Rejected(String.valueOf(e.getMessage()));
         }

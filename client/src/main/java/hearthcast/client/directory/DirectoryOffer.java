@@ -10,7 +10,7 @@ import java.util.List;
  * The answer to a poll for the directory.
  *
  * @param head empty if the caller's version is as new
- * @param rotations all of them, or empty if the caller has as many
+ * @param rotations those that the caller lacks, or all of them if it lacks any and does not know {@link hearthcast.client.cluster.TrustStore#KNOWN}
  * @param wantsHead the caller's version is later than any that this server has seen
  * @param uncheckedMs how long ago control confirmed this server's version, itself or through other servers
  * @param calendarMs the server's, since 1970, or 0 if it does not say

@@ -1,5 +1,6 @@
 package hearthcast.daemon.cli;
 
+import hearthcast.BadInput;
 import hearthcast.common.cli.Complaints;
 import hearthcast.common.process.Bundled;
 import java.nio.file.Path;
@@ -51,7 +52,14 @@ public final class CommandTree {
         line.registerConverter(Path.class, Options::path);
         line.setExecutionStrategy(parsed -> {
             Options.requireNoneBeforeSubcommand(parsed);
-            return new CommandLine.RunLast().execute(parsed);
+            int status = new CommandLine.RunLast().execute(parsed);
+            // Writers swallow errors, so a full disk would pass for a short result.
+            CommandLine last = parsed.asCommandLineList().getLast();
+            if (status == 0 && (last.getOut().checkError() || System.out.checkError())) {
+                BadInput cut = new BadInput("cannot write all of the result to standard output");
+                throw new CommandLine.ExecutionException(last, cut.toString(), cut);
+            }
+            return status;
         });
         line.setExpandAtFiles(false);
         line.setCaseInsensitiveEnumValuesAllowed(true);

@@ -334,6 +334,16 @@ sealed interface Command {
     /** The same, but homes that were off meanwhile can come back with their passes. */
     record RetireRoutinely() implements OfSettings {}
 
+    /**
+     * What the leader makes of that, with its calendar and the operator's. Those above go by the directory's version, which never
+     * comes back from a calendar that was ahead.
+     */
+    record RetireDated(long oneMs, long otherMs) implements OfSettings {
+        Retirement.Moment moment() {
+            return new Retirement.Moment(Math.min(oneMs, otherMs), Math.max(oneMs, otherMs));
+        }
+    }
+
     /** Every rotation of the public keys so far, and new ones. */
     record Rotate(List<Rotation> all) implements OfSettings {
         public Rotate {

@@ -413,7 +413,11 @@ public final class ControlClient implements AutoCloseable {
 
     /** Stops accepting every epoch but the current one. The ledger still credits their receipts, unless stolen. */
     public long retireEpochs(boolean stolen) throws IOException {
-        return change(stolen ? new Command.RetireEpochs() : new Command.RetireRoutinely());
+        return stolen
+                ? change(new Command.RetireEpochs())
+                : noted(send(
+                        new Command.RetireRoutinely(),
+                        "&" + ControlServer.CALLED_AT + "=" + System.currentTimeMillis()));
     }
 
     /** A caller that retires a manifest key must sign every title again, before and after. */

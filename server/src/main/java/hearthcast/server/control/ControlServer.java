@@ -61,6 +61,9 @@ public final class ControlServer implements AutoCloseable {
     /** Another: what it has checked, by which it becomes a {@link Command.OfCopies}. */
     static final String CHECKED = "checked";
 
+    /** Another: the caller's calendar, in ms. */
+    static final String CALLED_AT = "called-at";
+
     /** A parameter of {@link #RESUME}, in bytes a second. */
     static final String CAP = "cap";
 
@@ -260,6 +263,11 @@ public final class ControlServer implements AutoCloseable {
                 && state.format() == ControlEntry.FORMAT) {
             command = new Command.PublishCounted(change, request.number(CHECKED));
         }
+        if (command instanceof Command.RetireRoutinely && upgrade.reach()) {
+            long nowMs = System.currentTimeMillis();
+            command = new Command.RetireDated(
+                    nowMs, request.optional(CALLED_AT) == null ? nowMs : request.number(CALLED_AT));
+        }
         IdQueue.Committer once = each -> log.commit(request.number("request"), each);
         return AdminReply.json(command instanceof Command.EnrolAll all ? ids.take(all, once) : once.commit(command));
     }
@@ -268,7 +276,8 @@ public final class ControlServer implements AutoCloseable {
     private void prepare(Command command, ControlState.View view) throws IOException, InterruptedException {
         if (command instanceof Command.OfRecall
                 || command instanceof Command.ApplyMoving
-                || command instanceof Command.OfCopies) {
+                || command instanceof Command.OfCopies
+                || command instanceof Command.RetireDated) {
             throw new BadInput("only control itself gives this command");
         }
         if (command instanceof Command.Rotate(List<Rotation> all)) {

@@ -55,7 +55,7 @@ final class KeyStamps {
         switch (command) {
             case Command.PrepareEpoch(Key master) -> marks.put(markOf(BEGUN, master), now);
             case Command.UseEpoch _ -> marks.put(markOf(BEGUN, inUse(after)), new Mark(stamp, USED));
-            case Command.RetireRoutinely _, Command.RetireKeepingReceipts _ ->
+            case Command.RetireDated _, Command.RetireRoutinely _, Command.RetireKeepingReceipts _ ->
                 after.retired()
                         .forEach(key -> marks.putIfAbsent(
                                 markOf(RETIRED, key.master()),

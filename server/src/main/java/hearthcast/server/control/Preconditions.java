@@ -46,7 +46,8 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
                         Lookups.unknown(settings.spec(), found).stream().noneMatch(settings.lookups()::containsKey),
                         "the servers changed while their names were looked up; run this again");
             case Command.RetireKeepingReceipts _, Command.RetireRoutinely _ ->
-                Retirement.checkRoom(settings.keys(), version);
+                Retirement.checkRoom(settings.keys(), new Retirement.Moment(version));
+            case Command.RetireDated dated -> Retirement.checkRoom(settings.keys(), dated.moment());
             case Command.PrepareEpoch _ -> requireAllHeard(losses.unheard(), "a later epoch");
             case Command.SetDefaultFallback _ ->
                 require(settings.hasStamps(), "first upgrade all three control replicas");

@@ -145,8 +145,10 @@ final class SettingsRules {
                         keys.masters(), epoch, changeOverS, keys.revoked(), keys.enrolmentTokenHash(), keys.retired()));
             }
             case Command.RetireEpochs() -> old.with(Retirement.afterTheft(keys));
-            case Command.RetireKeepingReceipts() -> old.with(Retirement.keepingReceipts(keys, version, false));
+            case Command.RetireKeepingReceipts() ->
+                old.with(Retirement.keepingReceipts(keys, new Retirement.Moment(version), false));
             case Command.RetireRoutinely() -> old.with(Retirement.routine(keys, version));
+            case Command.RetireDated dated -> old.with(Retirement.routine(keys, dated.moment()));
             case Command.SetEnrolmentToken(String hash) ->
                 old.with(new AdmissionKeys(
                         keys.masters(), keys.epoch(), keys.changeOverS(), keys.revoked(), hash, keys.retired()));

@@ -39,6 +39,9 @@ public final class DirectorySupply {
     /** A scheduler's gauge: the newest version that such a home had yet to confirm when it fell silent. */
     public static final String VERSION_MISSED = "directory_version_missed";
 
+    /** A scheduler's gauge: within this time, every home that it does not tell of changes has been asked to poll. */
+    public static final String POLL_ROUND = "directory_poll_round_seconds";
+
     /** Homes are told to come back this far apart, which holds the polls of up to 60,000 to 200 a second. */
     private static final long POLL_SPACING_MS = 5;
 
@@ -130,12 +133,7 @@ public final class DirectorySupply {
         });
         admin.route(
                 "GET", DirectoryOffer.PART, Access.SERVER, 0, request -> AdminReply.bytes(part(request, forServers)));
-        admin.route(
-                "GET",
-                TrustStore.ROUTE,
-                Access.ANYONE,
-                0,
-                _ -> AdminReply.json(trust.now().rotations()));
+        admin.route("GET", TrustStore.ROUTE, Access.ANYONE, 0, request -> AdminReply.json(rotationsFor(request)));
     }
 
     /** The highest version that a server has said it holds since the last call. */
@@ -162,8 +160,7 @@ public final class DirectorySupply {
                 TrustStore.ROUTE,
                 Access.ANYONE,
                 0,
-                _ -> outlet.pace(
-                        Lane.PRESSING, () -> AdminReply.json(trust.now().rotations())));
+                request -> outlet.pace(Lane.PRESSING, () -> AdminReply.json(rotationsFor(request))));
         listener.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, this::refuseOldHome);
         listener.route("GET", ExcerptReply.POLL, Access.ANYONE, 0, this::excerpt);
         listener.route("GET", DirectoryOffer.PART, Access.ANYONE, 0, this::partForHome);
@@ -210,6 +207,10 @@ public final class DirectorySupply {
                 (double) watchers.versionAtAll());
         metrics.gauge(VERSION_MISSED, "The newest version that such a home lacked when it fell silent.", () ->
                 (double) watchers.versionMissed());
+        metrics.gauge(
+                POLL_ROUND,
+                "The time until the last poll that homes have been given.",
+                () -> (double) schedule.backlogMs(nowMs()) / 1e3);
         hearsAllSchedulers = hearsAll;
     }
 
@@ -340,15 +341,22 @@ public final class DirectorySupply {
     private DirectoryOffer offer(
             AdminRequest request, long pollAfterMs, long unchecked, Listing listing, Function<Listing, byte[]> top) {
         boolean isNewer = listing.version() > request.number("after");
-        List<Rotation> rotations = trust.now().rotations();
-        boolean lacksSome = request.optional("rotations") != null && request.number("rotations") < rotations.size();
+        boolean lacksSome = request.optional("rotations") != null
+                && request.number("rotations") < trust.now().rotations().size();
         return new DirectoryOffer(
                 isNewer ? top.apply(listing) : new byte[0],
                 pollAfterMs,
-                lacksSome ? rotations : List.of(),
+                lacksSome ? rotationsFor(request) : List.of(),
                 request.number("after") > Math.max(listing.version(), newestAtHomes.get()),
                 unchecked,
                 System.currentTimeMillis());
+    }
+
+    private List<Rotation> rotationsFor(AdminRequest request) {
+        List<Rotation> all = trust.now().rotations();
+        return request.optional(TrustStore.KNOWN) == null
+                ? all
+                : all.subList(Math.clamp(request.number(TrustStore.KNOWN), 0, all.size()), all.size());
     }
 
     private AdminReply isRevoked(AdminRequest request) throws IOException {

@@ -11,6 +11,8 @@ import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.cluster.TrustStore;
+import hearthcast.client.directory.DirectoryFetcher;
+import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.client.enrolment.Papers;
 import hearthcast.protocol.auth.Credentials;
@@ -102,6 +104,34 @@ class ControlEnrolmentTest extends ControlFixture {
                 .hasMessageContaining("upgrade");
         control.rotate(next);
         assertThat(control.listing().settings().rotations()).isEqualTo(next.rotations());
+    }
+
+    @Test
+    void aHomeIsSentOnlyTheRotationsThatItLacksAndWaitsForThemUnderAnyCap() throws Exception {
+        TrustStore away = new TrustStore(dir.join());
+        JoinFile lately = dir.join();
+        for (int number = 1; number <= 6; number++) {
+            lately = dir.join();
+            byte[] added = dir.keys().make(dir.clusterId(), KeyKind.CERTIFICATE, number, _ -> KeyFolder.randomSecret());
+            dir.trust().learn(replacing(KeyKind.CERTIFICATE, added).rotations());
+            dir.join().write(dir.joinFile());
+        }
+        cluster.stopControl();
+        cluster.startControl();
+        awaitReplicas(control.setCap(0));
+        URI desk = dir.join().controls().getFirst();
+        TrustStore recent = new TrustStore(lately);
+
+        try (AdminClient home = AdminClient.home(away);
+                AdminClient other = AdminClient.server(dir)) {
+            var _ = answerOf(() -> home.get(desk.resolve(TrustStore.ROUTE + "?known=18"), 1_000, Rotation[].class));
+            DirectoryOffer offer = answerOf(() -> new DirectoryFetcher(other, recent)
+                    .poll(dir.spec().controls().getFirst().adminUri(), null, 0, 0));
+
+            assertThat(offer.rotations()).hasSize(3);
+            assertThat(List.of(away.now().rotations(), recent.now().rotations()))
+                    .containsOnly(dir.trust().now().rotations());
+        }
     }
 
     private Trust replacing(KeyKind kind, byte[] added) {

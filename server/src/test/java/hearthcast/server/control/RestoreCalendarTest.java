@@ -125,4 +125,25 @@ class RestoreCalendarTest extends RestoreFixture {
                     ControlBackup.encode(cluster.dir().clusterId(), image.with(view, image.nextTitle())));
         }
     }
+
+    /** Versions stay where a calendar that was ahead has put them. */
+    @Test
+    void aRetiredKeyDoesNotAgeByTheDirectorysVersion() throws Exception {
+        control.prepareEpoch();
+        control.useEpoch(1, 0);
+        control.retireEpochs(false);
+        long ahead =
+                System.currentTimeMillis() + Retirement.KEPT_FOR.multipliedBy(2).toMillis();
+        ControlState.Image image =
+                ControlBackup.read(Files.write(backup, control.backup())).state();
+        ControlState.View view = new ControlState.View(
+                ahead, image.view().settings(), image.view().pages());
+        Files.write(backup, ControlBackup.encode(cluster.dir().clusterId(), image.with(view, image.nextTitle())));
+        restoreAmongEmptyServersBut(List.of());
+
+        control.retireEpochs(false);
+
+        assertThat(control.listing().version()).isGreaterThan(ahead);
+        assertThat(control.listing().settings().keys().retired()).hasSize(1);
+    }
 }

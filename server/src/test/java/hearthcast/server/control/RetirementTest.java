@@ -3,10 +3,12 @@ package hearthcast.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.RetiredKey;
 import hearthcast.common.io.Json;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -40,6 +42,16 @@ class RetirementTest {
                 .containsExactly(0, 1, 2);
         assertThat(epochs(Retirement.routine(rotated, monthMs + 1).receiptKeyring()))
                 .containsExactly(1, 2);
+    }
+
+    @Test
+    void oneWrongCalendarDropsNoKey() {
+        long yearMs = Duration.ofDays(365).toMillis();
+        AdmissionKeys behind = Retirement.routine(stored, new Command.RetireDated(0, yearMs).moment());
+
+        AdmissionKeys ahead = Retirement.routine(behind, new Command.RetireDated(2 * yearMs, yearMs).moment());
+
+        assertThat(ahead.retired()).extracting(RetiredKey::epoch).containsExactly(0);
     }
 
     private static List<Integer> epochs(Keyring keyring) {
