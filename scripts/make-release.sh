@@ -67,7 +67,7 @@ add_runtime() {
   add_launcher
   cp -R "$build/native" "$home"
   # The last four are for looking into a running process: jcmd, flight recordings, and the benchmarks' heap readings.
-  local modules=java.base,java.logging,java.naming,java.net.http,java.sql,java.xml,jdk.httpserver,jdk.management,jdk.net,jdk.unsupported
+  local modules=java.base,java.logging,java.naming,java.net.http,java.sql,java.xml,jdk.management,jdk.net,jdk.unsupported
   modules+=,jdk.jcmd,jdk.jfr,jdk.attach,jdk.management.agent
   echo "Making the runtime" >&2
   "$build/runtime/bin/jlink" --add-modules "$modules" --strip-java-debug-attributes --no-header-files --no-man-pages \

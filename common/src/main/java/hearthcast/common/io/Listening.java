@@ -8,8 +8,8 @@ import java.net.StandardProtocolFamily;
 import java.nio.channels.ServerSocketChannel;
 
 /**
- * The JDK takes {@code 0.0.0.0} for {@code ::}, so a port that IPv4's NAT seems to hide is open to the internet by IPv6. Its HTTP
- * server cannot be given a socket of one family, but any socket can be bound to IPv4's wildcard as IPv6 spells it.
+ * The JDK takes {@code 0.0.0.0} for {@code ::}, so a port that IPv4's NAT seems to hide is open to the internet by IPv6. A
+ * ServerSocket cannot be of one family, but any socket can be bound to IPv4's wildcard as IPv6 spells it.
  */
 public final class Listening {
     /** ::ffff:0.0.0.0, of RFC 4291, 2.5.5.2. */

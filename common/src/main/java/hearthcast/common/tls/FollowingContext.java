@@ -40,12 +40,12 @@ final class FollowingContext extends SSLContext {
 
         @Override
         protected SSLEngine engineCreateSSLEngine() {
-            return new AbortingEngine(present.get().createSSLEngine());
+            return present.get().createSSLEngine();
         }
 
         @Override
         protected SSLEngine engineCreateSSLEngine(String host, int port) {
-            return new AbortingEngine(present.get().createSSLEngine(host, port));
+            return present.get().createSSLEngine(host, port);
         }
 
         @Override

@@ -122,6 +122,12 @@ public final class Quota {
         return isTaken;
     }
 
+    /** For bytes that the kernel has sent of its own accord. Others wait until they are made up for. */
+    public synchronized void charge(long bytes) {
+        budget.charge(bytes, clockUs.getAsLong());
+        sentBytes += bytes;
+    }
+
     /** Has it ask for room for these bytes too, until {@link #endWait}. */
     public synchronized void beginWait(int bytes) {
         waitingBytes += bytes;

@@ -42,9 +42,15 @@ final class SlidingBudget {
         if (leftBytes < bytes) {
             return false;
         }
-        leftBytes -= bytes;
-        sent[0] += bytes;
+        charge(bytes, nowUs);
         return true;
+    }
+
+    /** For bytes that have gone already, whether or not there was room. */
+    void charge(long bytes, long nowUs) {
+        advance(nowUs);
+        leftBytes -= (double) bytes;
+        sent[0] += bytes;
     }
 
     long leftBytes() {

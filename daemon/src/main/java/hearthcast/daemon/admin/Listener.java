@@ -1,11 +1,21 @@
 package hearthcast.daemon.admin;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsExchange;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
+import hearthcast.transport.net.TcpCounts;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufUtil;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLEngine;
+import java.util.function.LongConsumer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
+import java.net.URISyntaxException;
+import java.net.URI;
+import java.io.OutputStream;
+import java.io.ByteArrayOutputStream;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.channel.socket.SocketChannel;
+import hearthcast.transport.net.TcpPort;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
@@ -38,20 +48,20 @@ public final class Listener implements AutoCloseable {
     public static final int DEFAULT_MAX_BODY_BYTES = AdminClient.DEFAULT_MAX_BODY_BYTES;
 
     private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
-    private static final int BACKLOG = 1024;
-    private static final int SCRAP_BYTES = 8_192;
     private static final String BEARER = "Bearer ";
+    private static final int MOST_CONNECTIONS = 2_048;
 
-    static {
-        // The JDK's server takes its limits only from system properties, once per process.
-        Map.of(
-                        "jdk.httpserver.maxConnections", "2048",
-                        "sun.net.httpserver.maxIdleConnections", "1024",
-                        "sun.net.httpserver.maxReqHeaderSize", "16384",
-                        "sun.net.httpserver.maxReqTime", "30",
-                        "sun.net.httpserver.nodelay", "true")
-                .forEach(System.getProperties()::putIfAbsent);
-    }
+    /** Beyond so many, a connection ends with its reply, to leave room for new ones. */
+    private static final int MOST_KEPT = MOST_CONNECTIONS / 2;
+
+    /** Longer than a client keeps an idle connection, so that no call meets its close. */
+    private static final Duration HEAD_WITHIN = Duration.ofSeconds(40);
+
+    /** A caller that is still sending would see a reset instead of its refusal. So this much more than the route takes is read. */
+    private static final int DISCARDED_BYTES = 64 << 10;
+
+    /** For handshakes, and as many again for ciphers. A port without TLS needs only one. */
+    private static final int TLS_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
 
     private enum Refusal {
         UNAUTHORIZED,
@@ -62,7 +72,9 @@ public final class Listener implements AutoCloseable {
 
     private record Route(Access access, int maxBodyBytes, Gate gate, Handler handler) {}
 
-    private final HttpServer server;
+    private final TcpPort port;
+    private final Handshakes handshakes;
+    private final AtomicInteger connections = new AtomicInteger();
     private final @Nullable Tls tls;
     private final AdminToken.Hashes operator;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -70,19 +82,19 @@ public final class Listener implements AutoCloseable {
     private final Map<Refusal, LongAdder> refusals = new EnumMap<>(Refusal.class);
     private volatile boolean starting;
     private volatile UnaryOperator<AdminReply> errorLimiter = UnaryOperator.identity();
+    private volatile @Nullable LongConsumer meter;
 
-    private Listener(HttpServer server, InetSocketAddress address, @Nullable Tls tls, AdminToken.Hashes operator) {
-        this.server = server;
+    private Listener(InetSocketAddress address, @Nullable Tls tls, AdminToken.Hashes operator, Handshakes.Toll toll) {
         this.tls = tls;
         this.operator = operator;
         this.starting = tls != null;
+        handshakes = new Handshakes(TLS_THREADS, toll);
         for (Refusal refusal : Refusal.values()) {
             refusals.put(refusal, new LongAdder());
         }
         try {
-            server.bind(Listening.only(address), BACKLOG);
+            port = new TcpPort(address, tls == null ? 1 : TLS_THREADS, this::accept);
         } catch (IOException e) {
-            server.stop(0);
             throw new BadInput(
                     "cannot listen on " + Hosts.join(address.getHostString(), address.getPort()) + ": " + e.getMessage()
                             + (String.valueOf(e.getMessage()).contains("assign requested address")
@@ -90,37 +102,23 @@ public final class Listener implements AutoCloseable {
                                     : ""),
                     e);
         }
-        server.setExecutor(threads);
-        server.createContext("/", this::serve);
-        server.start();
     }
 
     /** Only routes open to {@link Access#ANYONE} can be reached here. */
     public static Listener plain(InetSocketAddress address) throws IOException {
-        return new Listener(HttpServer.create(), address, null, AdminToken.Hashes.NOBODY);
+        return new Listener(address, null, AdminToken.Hashes.NOBODY, Handshakes.Toll.FREE);
     }
 
     /** Without a token's hashes, nobody is an administrator here. Call {@link #ready} once it has all its routes. */
     public static Listener tls(InetSocketAddress address, Tls tls, AdminToken.@Nullable Hashes operator)
             throws IOException {
-        return tls(address, tls, operator, () -> {});
+        return tls(address, tls, operator, Handshakes.Toll.FREE);
     }
 
     public static Listener tls(
-            InetSocketAddress address, Tls tls, AdminToken.@Nullable Hashes operator, Runnable onHandshake)
+            InetSocketAddress address, Tls tls, AdminToken.@Nullable Hashes operator, Handshakes.Toll toll)
             throws IOException {
-        HttpsServer server = HttpsServer.create();
-        server.setHttpsConfigurator(new HttpsConfigurator(tls.contextForAnyCaller()) {
-            @Override
-            public void configure(HttpsParameters connection) {
-                onHandshake.run();
-                SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
-                parameters.setProtocols(new String[] {"TLSv1.3"});
-                parameters.setWantClientAuth(true);
-                connection.setSSLParameters(parameters);
-            }
-        });
-        return new Listener(server, address, tls, Objects.requireNonNullElse(operator, AdminToken.Hashes.NOBODY));
+        return new Listener(address, tls, Objects.requireNonNullElse(operator, AdminToken.Hashes.NOBODY), toll);
     }
 
     public void route(String method, String path, Access access, int maxBodyBytes, Handler handler) {
@@ -134,6 +132,11 @@ public final class Listener implements AutoCloseable {
     /** Passes every error that the listener makes itself, as for an unknown route or a handler's exception, through this. It may block. */
     public void limitErrors(UnaryOperator<AdminReply> limiter) {
         errorLimiter = limiter;
+    }
+
+    /** Tells this of the bytes that the kernel sends again, headers and all, within a tenth of a second. It must not block. */
+    public void meterResends(LongConsumer charge) {
+        meter = charge;
     }
 
     /** Until this, a route that is missing may yet be added, so its caller is told to try again. */
@@ -153,71 +156,104 @@ public final class Listener implements AutoCloseable {
     }
 
     public int port() {
-        return server.getAddress().getPort();
+        return port.port();
     }
 
     @Override
     public void close() {
-        server.stop(0);
+        port.close();
+        handshakes.close();
         threads.shutdownNow();
     }
 
-    private void serve(HttpExchange exchange) throws IOException {
+    private void accept(SocketChannel channel) {
+        channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+        if (connections.incrementAndGet() > MOST_CONNECTIONS) {
+            var _ = channel.close();
+            return;
+        }
+        Wire wire = new Wire(meter, TcpCounts::of);
+        Connection connection = new Connection(channel, wire);
+        if (tls == null) {
+            wire.open();
+        } else {
+            SSLEngine engine = tls.contextForAnyCaller().createSSLEngine();
+            engine.setUseClientMode(false);
+            engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+            engine.setWantClientAuth(true);
+            connection.secure(engine, handshakes);
+        }
+        // Once the channel is active, or its first read would be lost.
+        channel.eventLoop().execute(() -> threads.execute(() -> serve(connection)));
+    }
+
+    private void serve(Connection connection) {
+        boolean isWhole = false;
+        try {
+            while (connection.take(HEAD_WITHIN) instanceof Connection.Head(HttpRequest head)
+                    && serve(new Exchange(connection, head))) {}
+            isWhole = true;
+        } catch (IOException | InterruptedException e) {
+            LOG.debug("dropped a connection from {}: {}", connection.caller(), e.toString());
+        } catch (RuntimeException e) {
+            LOG.warn("a reply failed", e);
+        } finally {
+            if (isWhole) {
+                connection.finish();
+            } else {
+                connection.hangUp();
+            }
+        }
+    }
+
+    /** Returns whether the connection can take another request. */
+    private boolean serve(Exchange exchange) throws IOException, InterruptedException {
         List<Runnable> afterwards = new ArrayList<>();
         try {
-            send(exchange, answer(exchange, afterwards));
+            AdminReply reply = answer(exchange, afterwards);
+            if (reply.equals(AdminReply.HANG_UP)) {
+                throw new IOException("hung up");
+            }
+            discard(exchange, 0);
+            return exchange.reply(reply, connections.get() <= MOST_KEPT);
         } finally {
             afterwards.forEach(Runnable::run);
         }
     }
 
-    /**
-     * On an exception the JDK drops the connection, so half a reply never passes for whole. The streams are closed here,
-     * because {@link HttpExchange#close} swallows their failures, and the connection then keeps its place for good.
-     */
-    private static void send(HttpExchange exchange, AdminReply reply) throws IOException {
-        if (reply.equals(AdminReply.HANG_UP)) {
-            throw new IOException("hung up");
+    private AdminReply answer(Exchange exchange, List<Runnable> afterwards) throws IOException, InterruptedException {
+        URI uri = uriOf(exchange.head);
+        if (uri == null) {
+            return refuse(Refusal.BAD_REQUEST, 400, "this is no HTTP request, or its head is too long");
         }
-        exchange.getRequestBody().close();
-        exchange.getResponseHeaders().set("Content-Type", reply.contentType());
-        exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-        if (reply.length() == 0 || exchange.getRequestMethod().equals("HEAD")) {
-            exchange.sendResponseHeaders(reply.status(), -1);
-        } else {
-            exchange.sendResponseHeaders(reply.status(), reply.length() == AdminReply.STREAMED ? 0 : reply.length());
-            reply.body().writeTo(exchange.getResponseBody());
-            exchange.getResponseBody().close();
-        }
-    }
-
-    private AdminReply answer(HttpExchange exchange, List<Runnable> afterwards) throws IOException {
         boolean complete = !starting;
-        Route route = routes.get(
-                exchange.getRequestMethod() + " " + exchange.getRequestURI().getRawPath());
+        Route route = routes.get(exchange.head.method().name() + " " + uri.getRawPath());
         if (route == null) {
             return complete
                     ? refuse(Refusal.NO_ROUTE, 404, "this server has no such route")
                     : error(503, "this server is still starting");
         }
         if (!isAllowed(exchange, route.access)) {
-            discard(exchange.getRequestBody(), route.maxBodyBytes);
+            discard(exchange, route.maxBodyBytes);
             return refuse(Refusal.UNAUTHORIZED, 401, "the server does not accept this token or certificate");
         }
-        String query = exchange.getRequestURI().getRawQuery();
-        InetSocketAddress caller = exchange.getRemoteAddress();
+        String query = uri.getRawQuery();
+        InetSocketAddress caller = exchange.connection.caller();
+        int bodyBytes = Math.clamp(
+                HttpUtil.getContentLength(exchange.head, (long) route.maxBodyBytes), 0, route.maxBodyBytes);
         try {
             try {
-                afterwards.add(
-                        route.gate.enter(new AdminRequest(query, new byte[0], caller), bodyBytes(exchange, route)));
+                afterwards.add(route.gate.enter(new AdminRequest(query, new byte[0], caller), bodyBytes));
             } catch (IOException | BadInput refusal) {
-                discard(exchange.getRequestBody(), route.maxBodyBytes);
+                discard(exchange, route.maxBodyBytes);
                 throw refusal;
             }
-            byte[] body = exchange.getRequestBody().readNBytes(route.maxBodyBytes + 1);
-            if (body.length > route.maxBodyBytes) {
+            List<byte[]> pieces = new ArrayList<>();
+            if (!exchange.read(pieces::add, route.maxBodyBytes)) {
                 return refuse(Refusal.TOO_LARGE, 413, "the body is over " + route.maxBodyBytes + " bytes");
             }
+            byte[] body = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(pieces.toArray(byte[][]::new)));
+            pieces.clear();
             return route.handler.handle(new AdminRequest(query, body, caller));
         } catch (BadInput e) {
             return refuse(Refusal.BAD_REQUEST, 400, String.valueOf(e.getMessage()));
@@ -227,27 +263,24 @@ public final class Listener implements AutoCloseable {
             Thread.currentThread().interrupt();
             return error(503, "the server is stopping");
         } catch (RuntimeException e) {
-            LOG.error("{} failed", exchange.getRequestURI().getRawPath(), e);
+            LOG.error("{} failed", uri.getRawPath(), e);
             return error(500, "internal error; see the server's log");
         }
     }
 
-    /** The most that will be read. The JDK's server has refused a length that is no number. */
-    private static long bodyBytes(HttpExchange exchange, Route route) {
-        String length = exchange.getRequestHeaders().getFirst("Content-Length");
-        return length == null ? route.maxBodyBytes : Math.clamp(Long.parseLong(length), 0, route.maxBodyBytes);
-    }
-
-    /** A client that is still sending would see a reset instead of the refusal. */
-    private static void discard(InputStream body, int mostBytes) throws IOException {
-        byte[] scrap = new byte[SCRAP_BYTES];
-        int left = mostBytes;
-        while (left > 0 && body.readNBytes(scrap, 0, scrap.length) == scrap.length) {
-            left -= scrap.length;
+    private static @Nullable URI uriOf(HttpRequest head) {
+        try {
+            return head.decoderResult().isSuccess() ? new URI(head.uri()) : null;
+        } catch (URISyntaxException _) {
+            return null;
         }
     }
 
-    private boolean isAllowed(HttpExchange exchange, Access access) {
+    private static void discard(Exchange exchange, int routesBytes) throws IOException, InterruptedException {
+        var _ = exchange.read(_ -> {}, (long) routesBytes + DISCARDED_BYTES);
+    }
+
+    private boolean isAllowed(Exchange exchange, Access access) {
         return switch (access) {
             case ANYONE -> true;
             case SERVER -> isOperator(exchange) || hasCertificate(exchange);
@@ -255,23 +288,23 @@ public final class Listener implements AutoCloseable {
         };
     }
 
-    private boolean isOperator(HttpExchange exchange) {
-        String header = exchange.getRequestHeaders().getFirst("Authorization");
+    private boolean isOperator(Exchange exchange) {
+        String header = exchange.head.headers().get("Authorization");
         if (header != null && header.startsWith(BEARER)) {
             return operator.match(header.substring(BEARER.length()));
         }
+        SSLSession session = exchange.connection.session();
         try {
-            return exchange instanceof HttpsExchange secure
-                    && operator.match(
-                            secure.getSSLSession().getPeerCertificates()[0].getPublicKey());
+            return session != null && operator.match(session.getPeerCertificates()[0].getPublicKey());
         } catch (SSLPeerUnverifiedException anonymous) {
             return false;
         }
     }
 
     /** Asked at each call, since a connection can outlast the certificate that opened it. */
-    private boolean hasCertificate(HttpExchange exchange) {
-        return tls != null && exchange instanceof HttpsExchange secure && tls.trustsPeerOf(secure.getSSLSession());
+    private boolean hasCertificate(Exchange exchange) {
+        SSLSession session = exchange.connection.session();
+        return tls != null && session != null && tls.trustsPeerOf(session);
     }
 
     private AdminReply refuse(Refusal refusal, int status, String message) {

@@ -120,7 +120,8 @@ public final class ControlServer implements AutoCloseable {
         SightingDesk.serve(admin, dataDir);
         admin.health("directory", this::directoryProblem);
         gate = new EnrolmentGate(resources, me, () -> listing, () -> listing != null && isInForce(), admin.metrics());
-        homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null, gate::beforeHandshake));
+        homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null, gate::awaitHandshake));
+        homes.meterResends(gate::onResent);
         supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
         supply.limitErrors(homes);
         Replica started =

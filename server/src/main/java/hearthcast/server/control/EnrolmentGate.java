@@ -41,6 +41,9 @@ final class EnrolmentGate {
     /** Less than the 4 s after which a home that polls gives up, or the handshake would be spent on nobody. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
+    /** Each that pays asks for room for so many more of those who wait. */
+    private static final int MOST_FORESEEN = 32;
+
     /** The socket is only for reserving. */
     private static final Node NO_CORE = new Node() {
         @Override
@@ -90,18 +93,26 @@ final class EnrolmentGate {
         });
     }
 
-    /** Returns once the handshake may begin. Connections take turns. */
-    void beforeHandshake() {
+    /** Whether the handshake may begin. Those that are paying take turns. */
+    boolean awaitHandshake(int behind) {
         Listing now = listing.get();
-        boolean hasFirstKeys = now != null && now.settings().rotations().isEmpty();
-        if (!await(hasFirstKeys ? HANDSHAKE_BYTES : LONGEST_HANDSHAKE_BYTES, firstInLine)) {
-            throw new UncheckedIOException(new IOException("no room under the cap for a handshake"));
+        int bytes = now != null && now.settings().rotations().isEmpty() ? HANDSHAKE_BYTES : LONGEST_HANDSHAKE_BYTES;
+        int ofOthers = bytes * Math.min(behind, MOST_FORESEEN);
+        quota.beginWait(ofOthers);
+        try {
+            return await(bytes, firstInLine);
+        } finally {
+            quota.endWait(ofOthers, true);
         }
     }
 
     /** Whether the reply may be sent. It goes ahead of handshakes, since its own has been paid for. */
     boolean awaitReply() {
         return await(REPLY_BYTES, new Semaphore(1));
+    }
+
+    void onResent(long bytes) {
+        quota.charge(bytes);
     }
 
     private boolean await(int bytes, Semaphore turn) {

@@ -460,6 +460,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             servePlayed(homes, admin);
             supply.onPoll(this::hearUnenrolled);
             admin.route("GET", Voices.ROUTE, Access.SERVER, 0, _ -> AdminReply.json(voices.recent()));
+            homes.meterResends(supply.outlet()::onResent);
             supply.serveHomes(homes);
             supply.serveWatchers(homes, this::hearsAllSchedulers, admin.metrics());
             supply.reportTo(admin.metrics());

@@ -38,7 +38,7 @@ final class Outlet {
     /** A home that is refused has other servers to try, so it is not kept waiting to hear that. */
     private static final Duration LONGEST_REFUSAL_WAIT = Duration.ofMillis(200);
 
-    /** The status line and headers, which the JDK's server writes unseen. They come to 150 at most. */
+    /** The most that a reply's status line and headers come to. */
     private static final int HEADER_BYTES = 160;
 
     /** Beside each packet's data go the headers of IPv6, TCP with timestamps, and TLS. */
@@ -157,6 +157,17 @@ final class Outlet {
             charge(bytes);
             byDatagram.add(isFirst ? 1 : 0);
             return true;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** For bytes that the kernel has sent again. Replies wait until they are made up for. */
+    void onResent(long bytes) {
+        lock.lock();
+        try {
+            fill();
+            charge(bytes);
         } finally {
             lock.unlock();
         }

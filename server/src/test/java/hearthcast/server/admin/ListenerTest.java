@@ -1,5 +1,7 @@
 package hearthcast.server.admin;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,6 +51,46 @@ class ListenerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"hello", "GET /a|b HTTP/1.1", "POST / HTTP/1.1\r\nContent-Length: many", "GET /none HTTP/1.1"})
+    void noErrorPassesItsLimiter(String head) throws IOException {
+        try (Listener listener = echo()) {
+            assertThat(call(listener, head + "\r\n\r\n")).startsWith("HTTP/1.1 40");
+
+            listener.limitErrors(_ -> AdminReply.HANG_UP);
+            assertThat(call(listener, head + "\r\n\r\n")).isEmpty();
+        }
+    }
+
+    @Test
+    void aCallerThatExpectsAnInterimReplyGetsOnlyTheLast() throws IOException {
+        try (Listener listener = echo()) {
+            assertThat(call(listener, "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\nab"))
+                    .startsWith("HTTP/1.1 200")
+                    .endsWith("ab");
+        }
+    }
+
+    @Test
+    void callsThatComeTogetherAreAnsweredInOrderWhateverTheirFraming() throws IOException {
+        try (Listener listener = echo()) {
+            String replies = call(
+                    listener,
+                    "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n2\r\nbc\r\n0\r\n\r\n"
+                            + "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\ntoo long!"
+                            + "POST / HTTP/1.0\r\nContent-Length: 2\r\n\r\nde");
+
+            assertThat(replies).containsSubsequence("200 OK", "\r\n\r\nabc", "413", "200 OK", "\r\n\r\nde");
+        }
+    }
+
+    @Test
+    void aBodyThatIsCutShortReachesNoHandler() throws IOException {
+        try (Listener listener = echo()) {
+            assertThat(call(listener, "POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\nab")).doesNotContain("200 OK");
+        }
+    }
+
     @Test
     void allOfIpv4IsNoneOfIpv6ButAllOfIpv6IsBoth() throws IOException {
         InetAddress ipv6 = InetAddress.ofLiteral("::1");
@@ -89,5 +131,20 @@ class ListenerTest {
     private static int health(AdminServer admin) throws IOException {
         URI uri = URI.create("http://127.0.0.1:" + admin.metricsPort() + "/health");
         return ((HttpURLConnection) uri.toURL().openConnection()).getResponseCode();
+    }
+
+    private static Listener echo() throws IOException {
+        Listener listener = Listener.plain(new InetSocketAddress(LOOPBACK, 0));
+        listener.route("POST", "/", Access.ANYONE, 8, request -> AdminReply.bytes(request.body()));
+        return listener;
+    }
+
+    /** All that comes back. */
+    private static String call(Listener listener, String text) throws IOException {
+        try (Socket client = new Socket(LOOPBACK, listener.port())) {
+            client.getOutputStream().write(text.getBytes(UTF_8));
+            client.shutdownOutput();
+            return new String(client.getInputStream().readAllBytes(), UTF_8);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package hearthcast.transport.net;
 
+import io.netty.channel.socket.SocketProtocolFamily;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -38,8 +39,8 @@ public final class ForeignCalls extends NativeCalls {
     }
 
     @Override
-    ServerSocketChannel newListener() {
-        return new EpollServerSocketChannel();
+    ServerSocketChannel newListener(@Nullable SocketProtocolFamily family) {
+        return new EpollServerSocketChannel(family);
     }
 
     @Override

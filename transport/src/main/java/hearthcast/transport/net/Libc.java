@@ -23,7 +23,10 @@ final class Libc {
 
     // Places in struct tcp_info, which has had all since Linux 4.19.
     private static final int RETRANSMITS = 2;
+    private static final int UNACKED = 24;
+    private static final int TOTAL_RETRANS = 100;
     private static final int BYTES_ACKED = 120;
+    private static final int NOTSENT_BYTES = 144;
     private static final int DATA_SEGS_OUT = 156;
     private static final int BYTES_RETRANS = 208;
     private static final int TCP_INFO_BYTES = BYTES_RETRANS + Long.BYTES;
@@ -101,7 +104,10 @@ final class Libc {
     static TcpCounts tcpCounts(int fd, int headerBytes) {
         ByteBuffer info = RESULT.get().putInt(TCP_INFO_BYTES, TCP_INFO_BYTES);
         info.put(RETRANSMITS, (byte) 0)
+                .putInt(UNACKED, 0)
+                .putInt(TOTAL_RETRANS, 0)
                 .putLong(BYTES_ACKED, 0)
+                .putInt(NOTSENT_BYTES, 0)
                 .putInt(DATA_SEGS_OUT, 0)
                 .putLong(BYTES_RETRANS, 0);
         long at = BufferUtil.address(info);
@@ -113,7 +119,9 @@ final class Libc {
         return new TcpCounts(
                 Integer.toUnsignedLong(info.getInt(DATA_SEGS_OUT)) * headerBytes + info.getLong(BYTES_RETRANS),
                 info.getLong(BYTES_ACKED),
-                info.get(RETRANSMITS) != 0);
+                info.get(RETRANSMITS) != 0,
+                Integer.toUnsignedLong(info.getInt(TOTAL_RETRANS)) * headerBytes + info.getLong(BYTES_RETRANS),
+                info.getInt(UNACKED) == 0 && info.getInt(NOTSENT_BYTES) == 0);
     }
 
     /** How long ago the datagram that was read last arrived, by the calendar. The first call starts the stamping. */

@@ -60,7 +60,7 @@ public final class Loop implements Executor, AutoCloseable {
         this(
                 name,
                 onFailure,
-                NativeCalls.find().filter(calls -> calls.whyNoEpoll() == null).isPresent());
+                NativeCalls.hasEpoll());
     }
 
     Loop(String name, Consumer<Throwable> onFailure, boolean epoll) {
@@ -204,6 +204,6 @@ public final class Loop implements Executor, AutoCloseable {
     }
 
     ServerSocketChannel newListener() {
-        return epoll ? NativeCalls.get().newListener() : new NioServerSocketChannel();
+        return epoll ? NativeCalls.get().newListener(null) : new NioServerSocketChannel();
     }
 }

@@ -1,5 +1,6 @@
 package hearthcast.transport.net;
 
+import io.netty.channel.socket.SocketProtocolFamily;
 import hearthcast.BadInput;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.socket.ServerSocketChannel;
@@ -50,7 +51,13 @@ public abstract class NativeCalls {
 
     abstract SocketChannel newConnection();
 
-    abstract ServerSocketChannel newListener();
+    /** @param family null for both */
+    abstract ServerSocketChannel newListener(@Nullable SocketProtocolFamily family);
+
+    /** Whether loops are on epoll. */
+    static boolean hasEpoll() {
+        return Found.PLUG_IN != null && Found.PLUG_IN.whyNoEpoll() == null;
+    }
 
     abstract DatagramSocket bind(Loop loop, long address, boolean shared) throws IOException;
 

@@ -23,10 +23,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * entries.
  */
 abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
-    // With TCP's own, and its timestamps.
-    private static final int IPV4_HEADER_BYTES = 52;
-    private static final int IPV6_HEADER_BYTES = 72;
-
     final Loop loop;
     final Channel channel;
     private long writtenBytes;
@@ -90,12 +86,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     final TcpCounts counts() {
-        if (!channel.isOpen() || !(channel instanceof UnixChannel unix)) {
-            return TcpCounts.UNKNOWN;
-        }
-        boolean isIpv6 =
-                channel.remoteAddress() instanceof InetSocketAddress to && to.getAddress() instanceof Inet6Address;
-        return NativeCalls.get().tcpCounts(unix.fd().intValue(), isIpv6 ? IPV6_HEADER_BYTES : IPV4_HEADER_BYTES);
+        return TcpCounts.of(channel);
     }
 
     final long writtenBytes() {
