@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Ticket;
@@ -211,6 +212,9 @@ final class ScriptedTransport implements Transport, Assembly {
 
     @Override
     public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
+        if (first < 0 || first >= end || end > (first < Chunks.COUNT ? Chunks.COUNT : Pieces.COUNT)) {
+            throw new AssertionError("the real transport stops its process for chunks " + first + " to " + end);
+        }
         Scripted transfer = new Scripted(address, ticket, first, end, listener);
         transfers.add(transfer);
         if (silentTo.test(address, ticket.holder())) {

@@ -1,5 +1,8 @@
 package hearthcast.core;
 
+import hearthcast.protocol.Address;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static hearthcast.core.Stage.LEDGER;
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.ORIGIN;
@@ -100,6 +103,47 @@ class SenselessValuesTest {
                 .allMatch(counter -> shard.counters().get(counter) > BOXES / 4);
         assertThat(shard.counters().get(ShardCounter.DATAGRAMS_MALFORMED)).isZero();
         assertThat(viewer.counters().get(HomeCounter.DATAGRAMS_REFUSED)).isZero();
+    }
+
+    /** The last sliver of the chunks with the first of the parity, and every sliver. */
+    @ParameterizedTest
+    @ValueSource(shorts = {0x180, -1})
+    void relaysThatClaimSliversOfAChannelStopNoViewer(short slivers) {
+        stage = new Stage(SHARD_A);
+        stage.catalog = Stage.ladder(SEGMENTS);
+        stage.transport.script = Scripted::flow;
+        stage.shard(SHARD_A);
+        Origin origin = stage.origin(20_000_000);
+        stage.lend(BOXES, 2);
+        stage.lost = datagram -> {
+            if (datagram.type() == GreetDecoder.TEMPLATE_ID && datagram.from() == Stage.address(50)) {
+                HomeLink liar = stage.link(Address.ipv4(datagram.to()) - Address.ipv4(Stage.address(0)));
+                GreetDecoder greet = datagram.read(new GreetDecoder());
+                Grant grant = Fields.grant(liar.me().id(), greet.holder(), greet.permit());
+                stage.after(4_000, () -> {
+                    HaveEncoder have = liar.begin(new HaveEncoder())
+                            .box(grant.box())
+                            .term(grant.term())
+                            .grant(grant.number())
+                            .serial(Integer.MAX_VALUE - 1)
+                            .stampUs(greet.stampUs())
+                            .leases((short) 0)
+                            .stripe(-1)
+                            .first(0);
+                    have.rungsCount(2).next().segments(0).slivers(slivers).next().segments(0).slivers(slivers);
+                    liar.sendToPeer(datagram.from(), grant.holder(), liar.mac().grantKey(grant), have, 0);
+                });
+            }
+            return false;
+        };
+        Home viewer = stage.viewer(50);
+
+        for (int segments = 0; segments < 6; segments++) {
+            publish(origin);
+            Ending ending = Ending.request(viewer, LIVE + edge);
+            stage.runMs(4_000);
+            assertThat(ending.ends).containsExactly("PLAYED");
+        }
     }
 
     @Test
