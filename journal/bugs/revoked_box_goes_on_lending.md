@@ -13,3 +13,7 @@ which covers a shard that has restarted. A viewer that hears of it drops the box
 
 **Tests.** Three in `OldDirectoryTest`, one for each party: `theGrantsOnARevokedBoxEndThoughNeitherHomeHasHeard`,
 `aBoxThatHearsOfItsRevocationLendsNoMoreThoughItsShardHasForgottenItsGrants` and `aViewerThatHearsOfARevocationAsksThatBoxForNothingMore`.
+
+**The case was replaced.** It judges by `viewer_bytes_total{source="peer"}` from 20 s after the command, but a gateway counts those bytes as it plays them, and reads 32 s ahead.
+With the fix it still saw three segments, the last after 30 s, which the viewer had fetched before the command. Throwing those away would only cost central bytes.
+The copy in `tools/known-issues/fixed` goes by what the box sends, and allows 5 s.

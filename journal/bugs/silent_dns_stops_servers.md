@@ -10,3 +10,5 @@ A site that takes the resolver with it would do the same to each new connection,
 **Fix.** `NoReverseLookups` answers that no address has a name. Nothing in Hearthcast uses one.
 
 **Tests.** `NoReverseLookupsTest`, and the audit's `sites`.
+
+**Since then** the JDK's server has [been replaced](../doors.md) by one that looks up no name, and `NoReverseLookups` has gone with its test.

@@ -12,3 +12,5 @@ on the threads that run the port, and control's port is open to all. It also kep
 **Cost.** The ports send no closing record. Replies state their length or are chunked, so a client can still tell one that was cut short.
 
 **Test.** `AdminServerTest.closingAConnectionNeverWaitsForAClientThatDoesNotRead`, seen to fail first.
+
+**Since then** the JDK's server has [been replaced](../doors.md) by one that never blocks in a close, and `AbortingEngine` has gone. The test stays.

@@ -1,11 +1,11 @@
 package hearthcast.core;
 
-import hearthcast.protocol.transfer.Pieces;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Assembly;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transfer;

@@ -1,8 +1,5 @@
 package hearthcast.core;
 
-import hearthcast.protocol.Address;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static hearthcast.core.Stage.LEDGER;
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.ORIGIN;
@@ -21,6 +18,7 @@ import hearthcast.core.link.HomeLink;
 import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.protocol.Address;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.AskEncoder;
@@ -49,6 +47,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every message that a home can seal, well formed, with any value in any field. {@link NonsenseTest} spoils bytes, and most of
@@ -130,7 +130,13 @@ class SenselessValuesTest {
                             .leases((short) 0)
                             .stripe(-1)
                             .first(0);
-                    have.rungsCount(2).next().segments(0).slivers(slivers).next().segments(0).slivers(slivers);
+                    have.rungsCount(2)
+                            .next()
+                            .segments(0)
+                            .slivers(slivers)
+                            .next()
+                            .segments(0)
+                            .slivers(slivers);
                     liar.sendToPeer(datagram.from(), grant.holder(), liar.mac().grantKey(grant), have, 0);
                 });
             }

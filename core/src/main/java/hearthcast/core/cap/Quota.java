@@ -106,7 +106,7 @@ public final class Quota {
     private long sentBytes;
     private long droppedBytes;
 
-    /** The clock must count the time for which the machine was suspended, and {@code run} must be random. */
+    /** The clock must count the time for which the machine was suspended and never run fast, and {@code run} must be random. */
     public Quota(LongSupplier clockUs, long run) {
         this.clockUs = clockUs;
         this.run = run;

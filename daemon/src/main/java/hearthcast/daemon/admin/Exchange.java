@@ -1,6 +1,5 @@
 package hearthcast.daemon.admin;
 
-import java.util.function.Consumer;
 import hearthcast.daemon.admin.Connection.Piece;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request's body, and its reply. It sends nothing but that reply: no 100 for a caller that expects one, which then goes on. */

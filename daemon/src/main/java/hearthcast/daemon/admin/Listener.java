@@ -1,31 +1,23 @@
 package hearthcast.daemon.admin;
 
-import hearthcast.transport.net.TcpCounts;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufUtil;
-import javax.net.ssl.SSLSession;
-import javax.net.ssl.SSLEngine;
-import java.util.function.LongConsumer;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
-import java.net.URISyntaxException;
-import java.net.URI;
-import java.io.OutputStream;
-import java.io.ByteArrayOutputStream;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.channel.socket.SocketChannel;
-import hearthcast.transport.net.TcpPort;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.cluster.AdminToken;
 import hearthcast.client.cluster.Hosts;
-import hearthcast.common.io.Listening;
 import hearthcast.common.tls.Tls;
+import hearthcast.transport.net.TcpCounts;
+import hearthcast.transport.net.TcpPort;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -35,10 +27,13 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
-import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -239,8 +234,8 @@ public final class Listener implements AutoCloseable {
         }
         String query = uri.getRawQuery();
         InetSocketAddress caller = exchange.connection.caller();
-        int bodyBytes = Math.clamp(
-                HttpUtil.getContentLength(exchange.head, (long) route.maxBodyBytes), 0, route.maxBodyBytes);
+        int bodyBytes =
+                Math.clamp(HttpUtil.getContentLength(exchange.head, (long) route.maxBodyBytes), 0, route.maxBodyBytes);
         try {
             try {
                 afterwards.add(route.gate.enter(new AdminRequest(query, new byte[0], caller), bodyBytes));

@@ -36,7 +36,7 @@ public final class Senders {
 
     /** A new one, with its metrics. */
     public static Quota quota(Metrics metrics, String... labels) {
-        Quota quota = new Quota(KernelClock::sinceBootUs, new SecureRandom().nextLong());
+        Quota quota = new Quota(KernelClock.unslewedSinceBoot(), new SecureRandom().nextLong());
         metrics.counter(
                 "reserved_egress_bytes",
                 "Placement, enrolment or answers to receipts sent to homes, with headers.",

@@ -1,7 +1,5 @@
 package hearthcast.server.admin;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +20,8 @@ import java.net.URI;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ListenerTest {
     private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
@@ -52,7 +52,8 @@ class ListenerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"hello", "GET /a|b HTTP/1.1", "POST / HTTP/1.1\r\nContent-Length: many", "GET /none HTTP/1.1"})
+    @ValueSource(
+            strings = {"hello", "GET /a|b HTTP/1.1", "POST / HTTP/1.1\r\nContent-Length: many", "GET /none HTTP/1.1"})
     void noErrorPassesItsLimiter(String head) throws IOException {
         try (Listener listener = echo()) {
             assertThat(call(listener, head + "\r\n\r\n")).startsWith("HTTP/1.1 40");
@@ -87,7 +88,8 @@ class ListenerTest {
     @Test
     void aBodyThatIsCutShortReachesNoHandler() throws IOException {
         try (Listener listener = echo()) {
-            assertThat(call(listener, "POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\nab")).doesNotContain("200 OK");
+            assertThat(call(listener, "POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\nab"))
+                    .doesNotContain("200 OK");
         }
     }
 

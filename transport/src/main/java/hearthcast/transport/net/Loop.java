@@ -57,10 +57,7 @@ public final class Loop implements Executor, AutoCloseable {
     }
 
     public Loop(String name, Consumer<Throwable> onFailure) {
-        this(
-                name,
-                onFailure,
-                NativeCalls.hasEpoll());
+        this(name, onFailure, NativeCalls.hasEpoll());
     }
 
     Loop(String name, Consumer<Throwable> onFailure, boolean epoll) {

@@ -1,10 +1,10 @@
 package hearthcast.transport.net;
 
-import io.netty.channel.socket.SocketProtocolFamily;
 import hearthcast.BadInput;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.SocketProtocolFamily;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.ServiceLoader;

@@ -54,7 +54,9 @@ public final class TcpPort implements AutoCloseable {
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             close();
-            String why = address.isUnresolved() ? "Unresolved address" : String.valueOf(bound.cause().getMessage());
+            String why = address.isUnresolved()
+                    ? "Unresolved address"
+                    : String.valueOf(bound.cause().getMessage());
             throw new IOException(why.replaceFirst("^bind\\(.*?: ", ""), bound.cause());
         }
         port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
