@@ -10,4 +10,4 @@
 
 **Cost.** curl waits a second before it sends a large body.
 
-**Tests.** `ListenerTest.noErrorPassesItsLimiter` and `aCallerThatExpectsAnInterimReplyGetsOnlyTheLast`; `WireTest.nothingLeavesBeforeItIsOpened`.
+**Tests.** `ListenerTest.noErrorPassesItsLimiter` and `aCallerThatExpectsAnInterimReplyGetsOnlyTheLast`; `SocketEndTest.nothingLeavesBeforeItIsOpened`.

@@ -6,9 +6,9 @@
 
 **Cause.** `EnrolmentGate` charged fixed sizes, and the JDK's server hides its sockets, so nobody saw what Linux sent again. The directory's replies had the same gap.
 
-**Fix.** [`Wire`](../doors.md) reads each connection's retransmissions every 100 ms while any byte is unacknowledged, and charges them: at control to its reservation, and at a scheduler to the directory's share.
+**Fix.** [`SocketEnd`](../doors.md) reads each connection's retransmissions every 100 ms while any byte is unacknowledged, and charges them: at control to its reservation, and at a scheduler to the directory's share.
 A socket is closed only once all has arrived, or else by a reset, since a closed one would go on sending unseen.
 
 **Cost.** On that way 872 of 1,500 calls were served, and the rest were turned away. As at an origin, a sudden rise in loss is charged just after it is sent.
 
-**Test.** `WireTest.whatTheKernelSendsAgainIsChargedOnceAndTheSocketStaysUntilAllHasArrived`. The kernel's side is shown only by the case.
+**Test.** `SocketEndTest.whatTheKernelSendsAgainIsChargedOnceAndTheSocketStaysUntilAllHasArrived`. The kernel's side is shown only by the case.

@@ -43,22 +43,22 @@ final class Connection {
 
     private final SocketChannel channel;
     private final InetSocketAddress caller;
-    private final Wire wire;
-    private final ChannelHandlerContext atWire;
+    private final SocketEnd end;
+    private final ChannelHandlerContext atEnd;
     private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     private @Nullable SSLEngine engine;
 
     /** On the channel's thread. */
-    Connection(SocketChannel channel, Wire wire) {
+    Connection(SocketChannel channel, SocketEnd end) {
         this.channel = channel;
-        this.wire = wire;
+        this.end = end;
         caller = channel.remoteAddress();
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MOST_HEAD_BYTES)
                 .setMaxHeaderSize(MOST_HEAD_BYTES)
                 .setMaxChunkSize(MOST_PIECE_BYTES);
-        channel.pipeline().addLast(wire, new HttpServerCodec(limits), new Reader());
-        atWire = channel.pipeline().context(wire);
+        channel.pipeline().addLast(end, new HttpServerCodec(limits), new Reader());
+        atEnd = channel.pipeline().context(end);
     }
 
     /** Before anything is read. Nothing is sent until the handshake has had its turn. */
@@ -67,7 +67,7 @@ final class Connection {
         Turn turn = new Turn(handshakes);
         SslHandler handler = new SslHandler(server, turn::run);
         handler.setHandshakeTimeoutMillis(0); // The wait for a head covers it.
-        channel.pipeline().addAfter(atWire.name(), null, handler);
+        channel.pipeline().addAfter(atEnd.name(), null, handler);
         channel.closeFuture().addListener(_ -> turn.giveUp());
     }
 
@@ -101,11 +101,11 @@ final class Connection {
 
     /** Without TLS's closing record, which a caller that reads nothing would hold up. A reply states its length, or is chunked. */
     void finish() {
-        onItsThread(() -> wire.finish(atWire));
+        onItsThread(() -> end.finish(atEnd));
     }
 
     void hangUp() {
-        onItsThread(() -> wire.close(atWire, atWire.newPromise()));
+        onItsThread(() -> end.close(atEnd, atEnd.newPromise()));
     }
 
     private void onItsThread(Runnable task) {
@@ -146,7 +146,7 @@ final class Connection {
         public void shakeHands() {
             isWaiting = false;
             if (channel.isOpen()) {
-                wire.open();
+                end.open();
                 Objects.requireNonNull(first).run();
             }
         }

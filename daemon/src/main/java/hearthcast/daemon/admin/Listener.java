@@ -167,10 +167,10 @@ public final class Listener implements AutoCloseable {
             var _ = channel.close();
             return;
         }
-        Wire wire = new Wire(meter, TcpCounts::of);
-        Connection connection = new Connection(channel, wire);
+        SocketEnd end = new SocketEnd(meter, TcpCounts::of);
+        Connection connection = new Connection(channel, end);
         if (tls == null) {
-            wire.open();
+            end.open();
         } else {
             SSLEngine engine = tls.contextForAnyCaller().createSSLEngine();
             engine.setUseClientMode(false);

@@ -9,14 +9,14 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-class WireTest {
+class SocketEndTest {
     private final List<Long> charged = new ArrayList<>();
     private long resentBytes;
     private boolean isSettled;
-    private final Wire wire = new Wire(charged::add, _ -> new TcpCounts(0, 0, false, resentBytes, isSettled));
-    private final EmbeddedChannel channel = new EmbeddedChannel(wire);
+    private final SocketEnd end = new SocketEnd(charged::add, _ -> new TcpCounts(0, 0, false, resentBytes, isSettled));
+    private final EmbeddedChannel channel = new EmbeddedChannel(end);
 
-    WireTest() {
+    SocketEndTest() {
         channel.freezeTime();
     }
 
@@ -50,9 +50,9 @@ class WireTest {
     }
 
     private void replyAndFinish() {
-        wire.open();
+        end.open();
         channel.writeOutbound("a reply");
-        wire.finish(channel.pipeline().context(wire));
+        end.finish(channel.pipeline().context(end));
     }
 
     private void runMs(int ms) {

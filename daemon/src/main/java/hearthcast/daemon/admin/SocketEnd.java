@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * alerts. It reports what Linux sends again, and so it never leaves a closed socket with anything to send again. All of it runs on
  * the channel's thread.
  */
-final class Wire extends ChannelOutboundHandlerAdapter {
+final class SocketEnd extends ChannelOutboundHandlerAdapter {
     /** Half of Linux's shortest wait before it sends again. */
     private static final long LOOK_EVERY_MS = 100;
 
@@ -33,7 +33,7 @@ final class Wire extends ChannelOutboundHandlerAdapter {
     private long resentBytes;
 
     /** @param meter null on a port whose bytes are not capped */
-    Wire(@Nullable LongConsumer meter, Function<Channel, TcpCounts> kernel) {
+    SocketEnd(@Nullable LongConsumer meter, Function<Channel, TcpCounts> kernel) {
         this.kernel = kernel;
         this.meter = meter;
     }
