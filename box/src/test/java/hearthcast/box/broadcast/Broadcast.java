@@ -162,7 +162,7 @@ final class Broadcast {
             if (nowMs % NOTE_END_EVERY_MS == 0 && !stage.origins().inReach().isEmpty() && rules.hasEnded()) {
                 stage.control().noteEnd(nowMs);
             }
-            if (story.has(Trait.LIBRARY) && nowMs % Story.SEGMENT_MS == 500) {
+            if (story.has(Trait.LIBRARY)) {
                 library.follow();
             }
             stage.strands().tick();
@@ -191,7 +191,7 @@ final class Broadcast {
             case BROWSE -> audience.browse();
             case JOIN -> audience.join(incident.how());
             // Those whom these concern look them up.
-            case LAG, UNREADABLE, ABSENT, STORES, CUT, CONTROL, OUTAGE, REFUSALS, SHORTAGE -> {}
+            case LAG, UNREADABLE, BLACKOUT, ABSENT, STORES, CUT, CONTROL, OUTAGE, REFUSALS, SHORTAGE -> {}
         }
     }
 

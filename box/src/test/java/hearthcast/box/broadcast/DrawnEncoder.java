@@ -16,7 +16,6 @@ final class DrawnEncoder {
     static final String MPD = "top.mpd";
 
     private static final String TOP = "top.m3u8";
-    static final int USUAL_WINDOW = 6;
 
     final String id;
 
@@ -29,7 +28,6 @@ final class DrawnEncoder {
     private final Map<Feed, List<Shot>> listed = new HashMap<>();
     private final Set<Feed> changed = new HashSet<>();
     private final Set<Incident> outlived = new HashSet<>();
-    private final int window;
     private boolean writesEnd = true;
     private boolean hasEverEnded;
 
@@ -37,13 +35,7 @@ final class DrawnEncoder {
         this.story = story;
         this.id = id;
         this.folder = folder;
-        window = story.has(Trait.EVENT)
-                ? Integer.MAX_VALUE
-                : story.has(Trait.WINDOW) ? story.of(Trait.WINDOW) : USUAL_WINDOW;
-        List<String> names = new ArrayList<>(List.of("v0", "v1", "v2").subList(0, 1 + story.of(Trait.RUNGS)));
-        names.addAll(story.has(Trait.SOUND) ? List.of("au") : List.of());
-        names.addAll(story.has(Trait.SUBS) ? List.of("su") : List.of());
-        names.forEach(name -> feeds.add(new Feed(story, id, name, feeds.size(), folder, shots)));
+        story.renditions().forEach(name -> feeds.add(new Feed(story, id, name, feeds.size(), folder, shots)));
         if (story.hasPlaylists()) {
             entries.add(story.has(Trait.LONE) && feeds.size() == 1 ? "v0.m3u8" : TOP);
         }
@@ -157,7 +149,7 @@ final class DrawnEncoder {
     private void list(Feed feed) {
         changed.remove(feed);
         hasEverEnded |= feed.hasEnded;
-        int from = Math.max(0, feed.made.size() - window);
+        int from = Math.max(0, feed.made.size() - story.window());
         List<Shot> recent = feed.made.subList(from, feed.made.size());
         // After an absence its playlist begins afresh. An MPD keeps its earlier periods.
         List<Shot> inPlaylist = recent.reversed().stream()

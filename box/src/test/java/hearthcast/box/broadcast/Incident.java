@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
  * One thing that happens in a {@link Story}. As text it is {@code kind@AT+MS/how/how/COUNT}, less whatever is 0 or empty.
  *
  * @param ms how long it lasts
- * @param count see {@link Kind#KILL} and {@link Kind#PAUSE}
+ * @param count see {@link Kind#KILL}, {@link Kind#PAUSE} and {@link How#OLD_DISK}
  */
 record Incident(Kind kind, int atMs, int ms, Set<How> how, int count) {
     enum Kind {
@@ -27,6 +27,8 @@ record Incident(Kind kind, int atMs, int ms, Set<How> how, int count) {
         LAG,
         /** They are missing. */
         UNREADABLE,
+        /** The encoders have no input, and their playlists have gaps. */
+        BLACKOUT,
         /** The ladder lacks a rendition. */
         ABSENT,
         /** Publishers cannot store anything, or anything on one kind of track. */
@@ -76,8 +78,9 @@ record Incident(Kind kind, int atMs, int ms, Set<How> how, int count) {
         FIRST,
         SECOND,
         CRASHED,
-        /** With its disk as it was 20 s before it went. */
+        /** With its disk as it was 20 s before it went, and {@code count} seconds more. */
         OLD_DISK,
+        /** A publisher may return so too, without its spool. */
         NO_DISK,
         // Kinds of track.
         INDEXES,

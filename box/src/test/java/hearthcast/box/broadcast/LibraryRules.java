@@ -25,13 +25,21 @@ final class LibraryRules {
 
     private final Map<Integer, List<Shot>> played = new HashMap<>();
     private long programme;
+    private Long lastIndex;
 
     LibraryRules(Staging stage, Excuses excuses) {
         this.stage = stage;
         this.excuses = excuses;
     }
 
+    /** It asks again after each new index. */
     void follow() {
+        Title title = stage.control().current();
+        Long index = title == null ? null : stage.origins().confirmed.floorKey(SegmentKey.of(title.id(), TrackLayout.INDEX_TRACK, Integer.MAX_VALUE));
+        if (Objects.equals(index, lastIndex)) {
+            return;
+        }
+        lastIndex = index;
         if (programme != stage.control().programme()) {
             programme = stage.control().programme();
             lastKeys.clear();

@@ -20,19 +20,13 @@ final class MpdWriter {
             listed.getOrDefault(feed, List.of()).stream()
                     .collect(Collectors.groupingBy(shot -> shot.periodFrom))
                     .forEach((from, shots) -> periods.computeIfAbsent(from, _ -> new LinkedHashMap<>())
-                            .merge(kindOf(story, feed), representation(feed, shots), String::concat));
+                            .merge(kindOf(story, feed), representation(story, feed, shots), String::concat));
         }
+        int lastsS = 2 * (lead.made.getLast().moment + 1 - zero);
         StringBuilder text = new StringBuilder("<MPD xmlns='urn:mpeg:dash:schema:mpd:2011' minimumUpdatePeriod='PT2S'")
-                .append(" type='%s' availabilityStartTime='%s' timeShiftBufferDepth='PT%dS'>\n"
-                        .formatted(
-                                lead.hasEnded ? "static" : "dynamic",
-                                Strands.EPOCH.plusMillis((long) zero * Story.SEGMENT_MS),
-                                story.has(Trait.EVENT)
-                                        ? DAY_S
-                                        : 2
-                                                * (story.has(Trait.WINDOW)
-                                                        ? story.of(Trait.WINDOW)
-                                                        : DrawnEncoder.USUAL_WINDOW)));
+                .append(lead.hasEnded ? " type='static' mediaPresentationDuration='PT" + lastsS + "S'" : " type='dynamic'")
+                .append(" availabilityStartTime='" + Strands.EPOCH.plusSeconds(2L * zero) + "'")
+                .append(" timeShiftBufferDepth='PT" + Math.min(DAY_S, 2L * story.window()) + "S'>\n");
         periods.forEach((from, sets) -> {
             text.append("<Period id='p" + (from - zero) + "' start='PT" + 2 * (from - zero) + "S'>\n");
             sets.forEach((kind, inner) -> text.append("<AdaptationSet " + kind + ">" + inner + "</AdaptationSet>\n"));
@@ -49,16 +43,19 @@ final class MpdWriter {
         };
     }
 
-    private static String representation(Feed feed, List<Shot> shots) {
+    private static String representation(Story story, Feed feed, List<Shot> shots) {
         Shot first = shots.getFirst();
-        int periodMs = first.mediaMs - (first.moment - first.periodFrom) * Story.SEGMENT_MS;
+        int slid = first.moment - first.periodFrom;
+        String segments = story.has(Trait.NO_TIMELINE)
+                ? " startNumber='" + (first.serial - slid) + "' duration='2000'>"
+                : " startNumber='" + first.serial + "'><SegmentTimeline><S t='" + first.mediaMs + "' d='2000' r='"
+                        + (shots.size() - 1) + "'/></SegmentTimeline>";
         return "<Representation id='" + feed.name + "' bandwidth='" + feed.kbps + "000'>"
-                + "<SegmentTemplate timescale='1000' startNumber='" + first.serial + "'"
-                + " presentationTimeOffset='" + periodMs + "'"
+                + "<SegmentTemplate timescale='1000'"
+                + " presentationTimeOffset='" + (first.mediaMs - slid * Story.SEGMENT_MS) + "'"
                 + (feed.hasParts() ? " availabilityTimeOffset='1.5' availabilityTimeComplete='false'" : "")
                 + (first.mapFile == null ? "" : " initialization='" + first.mapFile + "'")
-                + " media='" + first.prefix + "$Number$" + first.extension + "'>"
-                + "<SegmentTimeline><S t='" + first.mediaMs + "' d='2000' r='" + (shots.size() - 1) + "'/>"
-                + "</SegmentTimeline></SegmentTemplate></Representation>\n";
+                + " media='" + first.prefix + "$Number$" + first.extension + "'"
+                + segments + "</SegmentTemplate></Representation>\n";
     }
 }

@@ -140,7 +140,7 @@ final class ProgrammeRules {
                 inspector,
                 due.stream()
                         .filter(shot ->
-                                renditions.contains(shot.rendition) || !excuses.mayHaveLeftLadder(shot.rendition))
+                                renditions.contains(shot.rendition) || !excuses.mayHaveHungAtTheEnd(shot.rendition))
                         .toList());
     }
 

@@ -139,7 +139,8 @@ final class StagedOrigins {
     private void onOutage(StagedOrigin origin, Incident outage) {
         long nowMs = outage.atMs();
         if (outage.is(How.CRASHED) || outage.is(How.OLD_DISK) || outage.is(How.NO_DISK)) {
-            origin.restart(outage.is(How.NO_DISK) ? 0 : outage.is(How.OLD_DISK) ? nowMs - OLD_DISK_MS : Long.MAX_VALUE);
+            long oldMs = nowMs - OLD_DISK_MS - 1000L * outage.count();
+            origin.restart(outage.is(How.NO_DISK) ? 0 : outage.is(How.OLD_DISK) ? oldMs : Long.MAX_VALUE);
             noteLosses(nowMs);
         }
     }

@@ -93,6 +93,9 @@ final class StagedPublisher {
             line = null;
             if (doom != null) {
                 standsBy = doom.is(How.STANDBY);
+                if (doom.is(How.NO_DISK)) {
+                    stage.origins().spoolOf(encoder.id).clear();
+                }
             } else if (state == State.WITHDRAWN || (encoder.isDone() && !(hasFailed && !rules.hasEnded()))) {
                 break;
             }

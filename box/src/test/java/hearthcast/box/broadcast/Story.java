@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 record Story(Map<Trait, Integer> traits, List<Incident> incidents) {
     static final int SEGMENT_MS = 2000;
 
+    private static final int USUAL_WINDOW = 6;
+
     Story {
         Map<Trait, Integer> stated = new EnumMap<>(Trait.class);
         stated.putAll(traits);
@@ -64,6 +66,18 @@ record Story(Map<Trait, Integer> traits, List<Incident> incidents) {
 
     Stream<Incident> during(Kind kind, long nowMs) {
         return incidents.stream().filter(one -> one.kind() == kind && one.covers(nowMs));
+    }
+
+    List<String> renditions() {
+        List<String> names = new ArrayList<>(List.of("v0", "v1", "v2").subList(0, 1 + of(Trait.RUNGS)));
+        names.addAll(has(Trait.SOUND) ? List.of("au") : List.of());
+        names.addAll(has(Trait.SUBS) ? List.of("su") : List.of());
+        return names;
+    }
+
+    /** How many segments a manifest lists at most. */
+    int window() {
+        return has(Trait.EVENT) ? Integer.MAX_VALUE : has(Trait.WINDOW) ? of(Trait.WINDOW) : USUAL_WINDOW;
     }
 
     boolean hasPlaylists() {

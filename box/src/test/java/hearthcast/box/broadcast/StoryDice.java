@@ -1,7 +1,5 @@
 package hearthcast.box.broadcast;
 
-import static hearthcast.box.broadcast.Incident.How.*;
-
 import hearthcast.box.broadcast.Incident.How;
 import hearthcast.box.broadcast.Incident.Kind;
 import java.util.ArrayList;
@@ -14,16 +12,20 @@ import java.util.SplittableRandom;
 
 /** Draws a {@link Story} from a seed. Each has only some kinds of trait and incident, so that no common fault hides the rest. */
 final class StoryDice {
+    /** When the end has usually been published, after the encoders' own. */
+    private static final int END_TAKES_MS = 15_000;
+
     private final SplittableRandom dice;
     private final Map<Trait, Integer> traits = new EnumMap<>(Trait.class);
     private final List<Incident> incidents = new ArrayList<>();
-    private final int endMs;
     private final boolean hasParts;
+    private final int endMs;
+    private int startMs;
 
     private StoryDice(long seed) {
         dice = new SplittableRandom(seed);
         hasParts = chance(20);
-        int moments = chance(hasParts ? 15 : 33) ? dice.nextInt(45, 100) : dice.nextInt(12, 45);
+        int moments = chance(hasParts ? 15 : 33) ? dice.nextInt(45, 110) : dice.nextInt(12, 45);
         traits.put(Trait.MOMENTS, moments);
         endMs = moments * Story.SEGMENT_MS;
     }
@@ -31,7 +33,9 @@ final class StoryDice {
     static Story draw(long seed) {
         StoryDice drawn = new StoryDice(seed);
         drawn.drawEncoders();
-        drawn.drawIncidents();
+        drawn.drawPublishers();
+        drawn.drawFaults();
+        drawn.drawPlayers();
         return new Story(drawn.traits, drawn.incidents);
     }
 
@@ -43,7 +47,6 @@ final class StoryDice {
         set(Trait.SOUND, 0, 0, 0, 0, 1, 2);
         set(Trait.SUBS, 0, 0, 0, 1, 2, 2);
         set(Trait.MAPS, 0, 0, 0, 1, 2, 3);
-        set(Trait.BOXES, 0, 0, 1);
         set(Trait.ADS, 0, 0, 0, 0, 0, 7, 11);
         set(Trait.LOST, 0, 0, 0, 0, 0, dice.nextInt(9, 30));
         set(Trait.FROM, 0, 0, 0, 1, 500);
@@ -56,8 +59,11 @@ final class StoryDice {
             set(Trait.LOST_PARTS, 0, 0, 0, 0, dice.nextInt(5, 20));
         }
         if (traits.get(Trait.DASH) > 0) {
-            set(Trait.CUES, 0, 0, 8);
+            set(Trait.BOXES, 0, 1, 1);
+            set(Trait.CUES, 0, 0, 0, 8);
+            set(Trait.NO_TIMELINE, 0, 0, 1);
         } else {
+            set(Trait.BOXES, 0, 0, 0, 1);
             set(Trait.KEYS, 0, 0, 0, 1, 2, 3);
             set(Trait.IMPLIED_IV, 0, 1);
             set(Trait.RANGES, 0, 0, 0, 0, 1, 2);
@@ -66,29 +72,118 @@ final class StoryDice {
         }
     }
 
-    private void drawIncidents() {
-        int startMs = chance(25) ? time(0, endMs * 9 / 10) : 0;
-        add(Kind.START, startMs, 0, maybe(33, STANDBY));
-        if (chance(40)) {
-            add(
-                    Kind.START,
-                    time(startMs, (startMs + endMs) / 2),
-                    0,
-                    chance(60) ? Set.of(STANDBY, SPARE) : Set.of(STANDBY));
-            set(Trait.SPARE_LAG, 0, 0, 0, 700);
-            set(Trait.SPARE_FROM, 0, 0, 15, 900);
+    private void drawPublishers() {
+        startMs = chance(25) ? time(chance(50) ? 0 : endMs * 2 / 3, endMs - 4000) : 0;
+        add(Kind.START, startMs, 0, maybe(33, How.STANDBY));
+        set(Trait.SPARE_LAG, 0, 0, 0, 700);
+        set(Trait.SPARE_FROM, 0, 0, 15, 900);
+        if (chance(33)) {
+            addStandby(chance(60));
         }
-        int faultiness = pick(0, 1, 2, 2, 2, 3);
+    }
+
+    private void addStandby(boolean isSpare) {
+        add(Kind.START, time(startMs, (3 * startMs + endMs) / 4), 0, isSpare ? Set.of(How.STANDBY, How.SPARE) : Set.of(How.STANDBY));
+    }
+
+    private void drawFaults() {
+        boolean isCompound = chance(hasParts ? 15 : 40);
+        if (isCompound) {
+            drawCompound(time((3 * startMs + endMs) / 4, endMs));
+        }
+        int faultiness = isCompound ? pick(0, 0, 1) : pick(0, hasParts ? 0 : 2, 1, 2, 2, 3);
         for (Kind kind : Kind.values()) {
-            boolean isDrawn = chance(kind == Kind.JOIN ? (hasParts ? 100 : 70) : percent(kind) * faultiness / 2);
-            for (int left = isDrawn ? pick(1, 1, 2, 3) : 0; left > 0; left--) {
+            for (int left = chance(percent(kind) * faultiness / 2) ? pick(1, 1, 2, 3) : 0; left > 0; left--) {
                 // Faults that meet are the likeliest to matter.
-                int nearMs = incidents.get(dice.nextInt(incidents.size())).atMs();
-                int atMs =
-                        chance(40) ? time(nearMs, nearMs + pick(100, 3000, 8000)) : time(startMs, endMs + reach(kind));
-                int ms = lasts(kind) ? time(0, pick(2000, 6000, 6000, 15_000, 40_000, longest(kind))) : 0;
-                int count = kind == Kind.KILL ? pick(0, 0, 1, 2, 3, 4) : kind == Kind.PAUSE ? dice.nextInt(16) : 0;
-                incidents.add(new Incident(kind, atMs, ms, how(kind), count));
+                Incident near = incidents.get(dice.nextInt(incidents.size()));
+                int nearMs = chance(70) ? near.atMs() : near.untilMs();
+                add(kind, chance(40) ? soonAfter(nearMs) : time(startMs, endMs + reach(kind)));
+            }
+        }
+    }
+
+    /** Faults that have one cause, or that operators bring together. Chance alone would seldom line them up. */
+    private void drawCompound(int atMs) {
+        int ms = time(0, pick(6000, 15_000, 15_000, 60_000));
+        switch (dice.nextInt(7)) {
+            case 0 -> rebootHost(atMs, ms);
+            case 1 -> {
+                // The spare finishes the event, and the main host may return afterwards.
+                addStandby(true);
+                add(Kind.SHUTDOWN, atMs);
+                if (chance(50)) {
+                    returnAfterTheEnd();
+                }
+            }
+            case 2 -> {
+                // A site goes, with an origin and the main host. The other origin may just have been away.
+                add(Kind.OUTAGE, Math.max(0, atMs - ms), chance(50) ? Math.min(atMs, ms) : 0, Set.of(How.SECOND));
+                add(Kind.OUTAGE, atMs, time(0, endMs - atMs + 2 * END_TAKES_MS), Set.of(How.FIRST, How.CRASHED));
+                if (chance(50)) {
+                    addStandby(true);
+                    add(Kind.SHUTDOWN, atMs);
+                } else {
+                    add(Kind.KILL, atMs, 4000, Set.of(How.NO_DISK));
+                    add(Kind.RESTART, atMs, 2000, Set.of());
+                }
+            }
+            case 3 -> {
+                // The ladder changes while control is away.
+                add(Kind.ABSENT, chance(50) ? 0 : atMs / 200 * 100, atMs, rendition(1));
+                add(Kind.CONTROL, Math.max(0, atMs - 2000), ms + 4000, Set.of());
+                add(Kind.KILL, time(atMs, atMs + ms));
+            }
+            case 4 -> {
+                // The channel is taken off the air while a publisher starts.
+                add(Kind.START, atMs);
+                incidents.add(chance(50)
+                        ? new Incident(Kind.PAUSE, atMs, ms, Set.of(), dice.nextInt(16))
+                        : new Incident(Kind.CONTROL, atMs, ms, Set.of(How.NEWCOMERS), 0));
+                add(Kind.UNPUBLISH, time(atMs, atMs + ms));
+            }
+            case 5 -> {
+                // The main host has stopped for good, and is tidied up after the event.
+                addStandby(true);
+                add(Kind.SHUTDOWN, atMs);
+                add(Kind.START, soonAfter(endMs + END_TAKES_MS), 0, Set.of(How.STANDBY));
+                add(Kind.UNPUBLISH, time(endMs + END_TAKES_MS, endMs + 3 * END_TAKES_MS));
+            }
+            default -> {
+                // The channel stands still, and goes on from the other encoder.
+                add(Kind.SHUTDOWN, (startMs + atMs) / 200 * 100);
+                add(Kind.OUTAGE, (startMs + atMs) / 200 * 100);
+                add(Kind.START, time(atMs, endMs), 0, chance(50) ? Set.of(How.SPARE) : Set.of(How.SPARE, How.STANDBY));
+            }
+        }
+    }
+
+    /** With its encoder and its publisher. A rendition may be slower to return, and files may be lost meanwhile. */
+    private void rebootHost(int atMs, int ms) {
+        add(Kind.KILL, atMs, ms + pick(0, 4000, 8000), how(Kind.KILL));
+        add(Kind.RESTART, atMs, ms, maybe(40, How.CLOCKED, How.RESUMING, How.APPENDING));
+        if (chance(50)) {
+            add(Kind.ABSENT, atMs, ms + time(0, 30_000), rendition(1));
+        } else if (chance(60)) {
+            add(Kind.LOSS, atMs + Strands.TICK_MS);
+        }
+    }
+
+    /** With one origin, which may be on an old disk. */
+    private void returnAfterTheEnd() {
+        int atMs = soonAfter(endMs + END_TAKES_MS);
+        add(Kind.OUTAGE, atMs, time(0, 90_000), Set.of(How.FIRST));
+        incidents.add(new Incident(Kind.OUTAGE, atMs, 0, Set.of(How.SECOND, How.OLD_DISK), dice.nextInt(60)));
+        add(Kind.START, soonAfter(atMs), 0, maybe(70, How.STANDBY));
+    }
+
+    /** And what befalls their home. */
+    private void drawPlayers() {
+        for (int left = hasParts ? pick(1, 2, 3) : pick(0, 1, 1, 2, 3); left > 0; left--) {
+            add(Kind.JOIN, time(startMs, chance(60) ? (3 * startMs + endMs) / 4 : endMs));
+        }
+        for (Kind kind : List.of(Kind.REBOOT, Kind.BROWSE, Kind.SHORTAGE, Kind.REFUSALS)) {
+            for (int left = chance(kind == Kind.BROWSE && !hasParts ? 3 : 15) ? pick(1, 1, 2) : 0; left > 0; left--) {
+                add(kind, time(startMs, endMs));
             }
         }
     }
@@ -97,48 +192,51 @@ final class StoryDice {
         return switch (kind) {
             case KILL, RESTART -> 45;
             case OUTAGE -> 25;
-            case START, ABSENT, CONTROL, REBOOT, SHORTAGE -> 14;
-            case LOSS, UNPUBLISH, BROWSE, CUT -> 7;
-            default -> 10;
+            case START, ABSENT, CONTROL, LAG, UNREADABLE, STORES, BLACKOUT -> 12;
+            case PAUSE, SHUTDOWN, CUT, LOSS, UNPUBLISH -> 7;
+            case REFUSALS, SHORTAGE, REBOOT, BROWSE, JOIN -> 0;
         };
-    }
-
-    private static boolean lasts(Kind kind) {
-        return switch (kind) {
-            case START, SHUTDOWN, LOSS, UNPUBLISH, REBOOT, BROWSE, JOIN -> false;
-            default -> true;
-        };
-    }
-
-    private static int longest(Kind kind) {
-        return kind == Kind.OUTAGE || kind == Kind.KILL ? 90_000 : 6000;
     }
 
     /** How long after the encoders' end it may come. */
     private static int reach(Kind kind) {
-        return kind == Kind.OUTAGE || kind == Kind.UNPUBLISH || kind == Kind.START ? 30_000 : 0;
+        return kind == Kind.OUTAGE || kind == Kind.UNPUBLISH || kind == Kind.START ? 2 * END_TAKES_MS : 0;
+    }
+
+    private void add(Kind kind, int atMs) {
+        int ms = switch (kind) {
+            case START, SHUTDOWN, LOSS, UNPUBLISH, REBOOT, BROWSE, JOIN -> 0;
+            case OUTAGE, KILL -> time(0, pick(2000, 6000, 6000, 15_000, 40_000, 90_000));
+            default -> time(0, pick(2000, 6000, 15_000, 15_000, 40_000));
+        };
+        int count = kind == Kind.KILL ? pick(0, 0, 1, 2, 3, 4) : kind == Kind.PAUSE ? dice.nextInt(16) : 0;
+        incidents.add(new Incident(kind, atMs, ms, how(kind), count));
+    }
+
+    private void add(Kind kind, int atMs, int ms, Set<How> how) {
+        incidents.add(new Incident(kind, atMs, ms, how, 0));
     }
 
     private Set<How> how(Kind kind) {
         List<Set<How>> choices = switch (kind) {
-            case START -> List.of(maybe(60, STANDBY), maybe(40, SPARE));
-            case KILL -> List.of(maybe(50, STANDBY));
+            case START -> List.of(maybe(60, How.STANDBY), maybe(40, How.SPARE));
+            case KILL -> List.of(maybe(50, How.STANDBY));
             case RESTART ->
-                List.of(maybe(50, CLOCKED, RESUMING, APPENDING), maybe(15, ENDING), maybe(15, V0, V1, AU, SU));
-            case SHUTDOWN -> List.of(maybe(60, ENDING));
-            case LAG, UNREADABLE -> List.of(maybe(80, V0, V1, V2, AU, SU));
-            case ABSENT -> List.of(maybe(100, V1, V1, V2, AU, SU));
-            case STORES, REFUSALS -> List.of(maybe(60, INDEXES, ASSETS, MEDIA));
-            case CONTROL -> List.of(maybe(25, NEWCOMERS));
-            case OUTAGE -> List.of(maybe(80, FIRST, SECOND), maybe(70, CRASHED, CRASHED, OLD_DISK, NO_DISK));
-            case LOSS -> List.of(maybe(100, INDEXES, ASSETS, MEDIA));
-            case UNPUBLISH -> List.of(maybe(50, PURGE));
+                List.of(maybe(50, How.CLOCKED, How.RESUMING, How.APPENDING), maybe(15, How.ENDING), chance(15) ? rendition(0) : Set.of());
+            case SHUTDOWN -> List.of(maybe(60, How.ENDING));
+            case LAG, UNREADABLE -> List.of(chance(80) ? rendition(0) : Set.of());
+            case ABSENT -> List.of(rendition(1));
+            case STORES, REFUSALS -> List.of(maybe(60, How.INDEXES, How.ASSETS, How.MEDIA));
+            case CONTROL -> List.of(maybe(25, How.NEWCOMERS));
+            case OUTAGE -> List.of(maybe(80, How.FIRST, How.SECOND), maybe(70, How.CRASHED, How.CRASHED, How.OLD_DISK, How.NO_DISK));
+            case LOSS -> List.of(maybe(100, How.INDEXES, How.ASSETS, How.ASSETS, How.MEDIA));
+            case UNPUBLISH -> List.of(maybe(50, How.PURGE));
             case JOIN ->
                 List.of(
-                        maybe(80, PAGE, PAGE, PAGE, FFMPEG),
-                        maybe(50, MPD),
-                        maybe(40, AUTO),
-                        maybe(60, PAUSES, REWINDS, SWITCHES, RANGED));
+                        maybe(80, How.PAGE, How.PAGE, How.PAGE, hasParts ? How.PAGE : How.FFMPEG, How.FFMPEG),
+                        maybe(50, How.MPD),
+                        maybe(50, How.AUTO),
+                        maybe(50, How.PAUSES, How.REWINDS, How.SWITCHES, How.RANGED));
             default -> List.of();
         };
         Set<How> all = EnumSet.noneOf(How.class);
@@ -146,8 +244,12 @@ final class StoryDice {
         return all;
     }
 
-    private void add(Kind kind, int atMs, int ms, Set<How> how) {
-        incidents.add(new Incident(kind, atMs, ms, how, 0));
+    /** One of the story's, but for its first so many. */
+    private Set<How> rendition(int skipped) {
+        List<String> names = new Story(traits, List.of()).renditions();
+        return names.size() <= skipped
+                ? Set.of()
+                : Set.of(Incident.constant(How.class, names.get(dice.nextInt(skipped, names.size()))));
     }
 
     private Set<How> maybe(int percent, How... choices) {
@@ -164,6 +266,10 @@ final class StoryDice {
 
     private int pick(int... choices) {
         return choices[dice.nextInt(choices.length)];
+    }
+
+    private int soonAfter(int ms) {
+        return time(ms, ms + pick(100, 3000, 8000));
     }
 
     private int time(int fromMs, int untilMs) {

@@ -10,6 +10,8 @@ enum Trait {
     WINDOW,
     /** 1: an MPD alone. 2: a playlist and an MPD over the same files. 3: the same, with the MPD named first. */
     DASH,
+    /** The MPD has no timelines, so that only the clock lists its segments. */
+    NO_TIMELINE,
     /** Below the top one. */
     RUNGS,
     /** 1: a rendition of sound. 2: one that both encoders pass through unchanged. */
