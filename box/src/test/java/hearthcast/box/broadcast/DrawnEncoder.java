@@ -26,6 +26,7 @@ final class DrawnEncoder {
     private final EncoderFolder folder;
     private final List<Feed> feeds = new ArrayList<>();
     private final Map<Feed, List<Shot>> listed = new HashMap<>();
+    private final Map<Feed, List<Shot>> inMpd = new HashMap<>();
     private final Set<Feed> changed = new HashSet<>();
     private final Set<Incident> outlived = new HashSet<>();
     private boolean writesEnd = true;
@@ -48,7 +49,7 @@ final class DrawnEncoder {
         return entries.stream().map(folder::pathOf).toList();
     }
 
-    /** What its manifests have just now. */
+    /** What all its formats list just now. */
     List<Shot> listed() {
         return feeds.stream()
                 .flatMap(feed -> listed.getOrDefault(feed, List.of()).stream())
@@ -101,7 +102,7 @@ final class DrawnEncoder {
                         .toList();
         due.forEach(this::list);
         if (!due.isEmpty() && story.has(Trait.DASH)) {
-            folder.writeIfOther(MPD, MpdWriter.write(story, feeds, listed));
+            folder.writeIfOther(MPD, MpdWriter.write(story, feeds, inMpd));
         }
         if (!due.isEmpty() && entries.contains(TOP)) {
             folder.writeIfOther(
@@ -141,6 +142,7 @@ final class DrawnEncoder {
 
     private void unlist(Feed feed) {
         listed.remove(feed);
+        inMpd.remove(feed);
         changed.add(feed);
         folder.delete(feed.name + ".m3u8");
         folder.delete(MPD);
@@ -156,11 +158,8 @@ final class DrawnEncoder {
                 .takeWhile(shot -> !shot.isAbsent)
                 .toList()
                 .reversed();
-        listed.put(
-                feed,
-                story.has(Trait.DASH)
-                        ? recent.stream().filter(shot -> !shot.isAbsent).toList()
-                        : inPlaylist);
+        inMpd.put(feed, recent.stream().filter(shot -> !shot.isAbsent).toList());
+        listed.put(feed, story.hasPlaylists() ? inPlaylist : inMpd.get(feed));
         if (story.hasPlaylists() && !inPlaylist.isEmpty()) {
             folder.writeIfOther(feed.name + ".m3u8", PlaylistWriter.media(story, feed, inPlaylist));
         }

@@ -117,6 +117,11 @@ final class Excuses {
                 && !hasTimestamps;
     }
 
+    /** An ad that goes on needs no seam, whichever airing or encoder each segment is from. */
+    static boolean areOneAd(Shot before, Shot after) {
+        return before.isAd && after.isAd && after.serial == before.serial + 1;
+    }
+
     /** Whoever begins to publish a sliding window may go on at its edge. The manual does not say so. */
     boolean isBacklog(Shot shot, long publishingMs) {
         return !story.has(Trait.EVENT) && (shot.moment + 1L) * Story.SEGMENT_MS < publishingMs;

@@ -1,5 +1,6 @@
 package hearthcast.box.broadcast;
 
+import hearthcast.box.broadcast.Incident.How;
 import hearthcast.box.broadcast.Incident.Kind;
 import hearthcast.box.broadcast.SeenListing.Entry;
 import hearthcast.box.broadcast.SeenListing.Part;
@@ -25,14 +26,12 @@ final class PartRules {
     /** By the number of their segment, without initialisations. */
     private final Map<Long, List<String>> bodies = new HashMap<>();
 
-    private final long sinceMs;
     private String target;
     private int timesBehind;
 
     PartRules(Staging stage, String name) {
         this.stage = stage;
         this.name = name;
-        sinceMs = stage.nowMs();
     }
 
     void onListing(SeenListing listing) {
@@ -82,7 +81,7 @@ final class PartRules {
         long behindMs = stage.nowMs() - endMs - (long) listing.openParts().size() * Shot.PART_MS;
         if (endMs >= 0
                 && behindMs > MOST_BEHIND_MS
-                && stage.nowMs() > sinceMs + WARM_UP_MS
+                && stage.nowMs() > story.all(Kind.START).findFirst().orElseThrow().atMs() + WARM_UP_MS
                 && stage.nowMs() < story.endMs()
                 && isUneventful(story)
                 && ++timesBehind > MOST_TIMES_BEHIND) {
@@ -90,10 +89,13 @@ final class PartRules {
         }
     }
 
-    private static boolean isUneventful(Story story) {
-        return story.all(Kind.JOIN).count() + 1 == story.incidents().size()
+    private boolean isUneventful(Story story) {
+        return story.incidents().stream()
+                                .filter(one -> one.kind() != Kind.JOIN && one.atMs() <= stage.nowMs())
+                                .count()
+                        == 1
+                && story.all(Kind.START).noneMatch(start -> start.is(How.SPARE) && story.has(Trait.SPARE_LAG))
                 && story.of(Trait.MAPS) != 2
-                && Stream.of(Trait.ADS, Trait.CUES, Trait.GAPS, Trait.LOST, Trait.LOST_PARTS, Trait.SPARE_LAG)
-                        .noneMatch(story::has);
+                && Stream.of(Trait.ADS, Trait.CUES, Trait.GAPS, Trait.LOST, Trait.LOST_PARTS).noneMatch(story::has);
     }
 }

@@ -19,13 +19,18 @@ final class StoryDice {
     private final Map<Trait, Integer> traits = new EnumMap<>(Trait.class);
     private final List<Incident> incidents = new ArrayList<>();
     private final boolean hasParts;
+
+    /** The first publisher finds most of a long broadcast made. */
+    private final boolean startsLate;
+
     private final int endMs;
     private int startMs;
 
     private StoryDice(long seed) {
         dice = new SplittableRandom(seed);
         hasParts = chance(20);
-        int moments = chance(hasParts ? 15 : 33) ? dice.nextInt(45, 110) : dice.nextInt(12, 45);
+        startsLate = !hasParts && chance(12);
+        int moments = startsLate || chance(hasParts ? 15 : 25) ? dice.nextInt(45, 120) : dice.nextInt(12, 45);
         traits.put(Trait.MOMENTS, moments);
         endMs = moments * Story.SEGMENT_MS;
     }
@@ -40,8 +45,8 @@ final class StoryDice {
     }
 
     private void drawEncoders() {
-        set(Trait.DASH, hasParts ? new int[] {0, 0, 0, 1, 2, 3} : new int[] {0, 0, 0, 0, 0, 0, 1, 1, 2, 3});
-        set(Trait.EVENT, 0, 1);
+        set(Trait.DASH, hasParts ? new int[] {0, 0, 0, 1, 1, 2, 2, 3} : new int[] {0, 0, 0, 0, 0, 0, 1, 1, 2, 3});
+        set(Trait.EVENT, 0, 1, 1, startsLate ? 1 : 0, 1);
         set(Trait.WINDOW, 0, 0, 3, 4, 10, 40);
         set(Trait.RUNGS, 0, 1, 1, 2);
         set(Trait.SOUND, 0, 0, 0, 0, 1, 2);
@@ -61,10 +66,10 @@ final class StoryDice {
         if (traits.get(Trait.DASH) > 0) {
             set(Trait.BOXES, 0, 1, 1);
             set(Trait.CUES, 0, 0, 0, 8);
-            set(Trait.NO_TIMELINE, 0, 0, 1);
+            set(Trait.NO_TIMELINE, 0, 1);
         } else {
             set(Trait.BOXES, 0, 0, 0, 1);
-            set(Trait.KEYS, 0, 0, 0, 1, 2, 3);
+            set(Trait.KEYS, 0, 0, startsLate ? 3 : 0, 1, 2, 3);
             set(Trait.IMPLIED_IV, 0, 1);
             set(Trait.RANGES, 0, 0, 0, 0, 1, 2);
             set(Trait.GAPS, 0, 0, 0, 0, dice.nextInt(5, 20));
@@ -73,7 +78,7 @@ final class StoryDice {
     }
 
     private void drawPublishers() {
-        startMs = chance(25) ? time(chance(50) ? 0 : endMs * 2 / 3, endMs - 4000) : 0;
+        startMs = startsLate || chance(15) ? time(startsLate ? endMs * 3 / 4 : 0, endMs - 4000) : 0;
         add(Kind.START, startMs, 0, maybe(33, How.STANDBY));
         set(Trait.SPARE_LAG, 0, 0, 0, 700);
         set(Trait.SPARE_FROM, 0, 0, 15, 900);
@@ -87,7 +92,7 @@ final class StoryDice {
     }
 
     private void drawFaults() {
-        boolean isCompound = chance(hasParts ? 15 : 40);
+        boolean isCompound = chance(hasParts || startsLate ? 15 : 45);
         if (isCompound) {
             drawCompound(time((3 * startMs + endMs) / 4, endMs));
         }
@@ -105,56 +110,77 @@ final class StoryDice {
     /** Faults that have one cause, or that operators bring together. Chance alone would seldom line them up. */
     private void drawCompound(int atMs) {
         int ms = time(0, pick(6000, 15_000, 15_000, 60_000));
-        switch (dice.nextInt(7)) {
-            case 0 -> rebootHost(atMs, ms);
-            case 1 -> {
-                // The spare finishes the event, and the main host may return afterwards.
-                addStandby(true);
-                add(Kind.SHUTDOWN, atMs);
-                if (chance(50)) {
-                    returnAfterTheEnd();
-                }
-            }
-            case 2 -> {
-                // A site goes, with an origin and the main host. The other origin may just have been away.
-                add(Kind.OUTAGE, Math.max(0, atMs - ms), chance(50) ? Math.min(atMs, ms) : 0, Set.of(How.SECOND));
-                add(Kind.OUTAGE, atMs, time(0, endMs - atMs + 2 * END_TAKES_MS), Set.of(How.FIRST, How.CRASHED));
-                if (chance(50)) {
-                    addStandby(true);
-                    add(Kind.SHUTDOWN, atMs);
-                } else {
-                    add(Kind.KILL, atMs, 4000, Set.of(How.NO_DISK));
-                    add(Kind.RESTART, atMs, 2000, Set.of());
-                }
-            }
-            case 3 -> {
-                // The ladder changes while control is away.
-                add(Kind.ABSENT, chance(50) ? 0 : atMs / 200 * 100, atMs, rendition(1));
-                add(Kind.CONTROL, Math.max(0, atMs - 2000), ms + 4000, Set.of());
-                add(Kind.KILL, time(atMs, atMs + ms));
-            }
-            case 4 -> {
-                // The channel is taken off the air while a publisher starts.
-                add(Kind.START, atMs);
-                incidents.add(chance(50)
-                        ? new Incident(Kind.PAUSE, atMs, ms, Set.of(), dice.nextInt(16))
-                        : new Incident(Kind.CONTROL, atMs, ms, Set.of(How.NEWCOMERS), 0));
-                add(Kind.UNPUBLISH, time(atMs, atMs + ms));
-            }
-            case 5 -> {
-                // The main host has stopped for good, and is tidied up after the event.
-                addStandby(true);
-                add(Kind.SHUTDOWN, atMs);
-                add(Kind.START, soonAfter(endMs + END_TAKES_MS), 0, Set.of(How.STANDBY));
-                add(Kind.UNPUBLISH, time(endMs + END_TAKES_MS, endMs + 3 * END_TAKES_MS));
-            }
-            default -> {
-                // The channel stands still, and goes on from the other encoder.
-                add(Kind.SHUTDOWN, (startMs + atMs) / 200 * 100);
-                add(Kind.OUTAGE, (startMs + atMs) / 200 * 100);
-                add(Kind.START, time(atMs, endMs), 0, chance(50) ? Set.of(How.SPARE) : Set.of(How.SPARE, How.STANDBY));
-            }
+        switch (dice.nextInt(9)) {
+            case 0, 1 -> rebootHost(atMs, ms);
+            case 2 -> failRepeatedly();
+            case 3 -> finishOnSpare(atMs);
+            case 4 -> loseSite(atMs, ms);
+            case 5 -> changeLadderWithoutControl(atMs, ms);
+            case 6 -> unpublishDuringStart(atMs, ms);
+            case 7 -> tidyUpAfterTheEnd(atMs);
+            default -> resumeFromSpare(atMs);
         }
+    }
+
+    private void failRepeatedly() {
+        int runs = pick(3, 3, 4, 6);
+        Set<How> how = maybe(30, How.CLOCKED, How.RESUMING, How.APPENDING);
+        for (int run = 1; run < runs; run++) {
+            add(Kind.RESTART, soonAfter(endMs / runs * run), time(0, 3000), how);
+        }
+    }
+
+    /** The main host may return afterwards. */
+    private void finishOnSpare(int atMs) {
+        addStandby(true);
+        add(Kind.SHUTDOWN, atMs);
+        if (chance(60)) {
+            returnAfterTheEnd();
+        }
+    }
+
+    /** With an origin and the main host. The other origin may just have been away. */
+    private void loseSite(int atMs, int ms) {
+        add(Kind.OUTAGE, Math.max(0, atMs - ms), chance(70) ? Math.min(atMs, ms) : 0, Set.of(How.SECOND));
+        add(Kind.OUTAGE, atMs, time(0, endMs - atMs + 4 * END_TAKES_MS), Set.of(How.FIRST, How.CRASHED));
+        if (chance(40)) {
+            addStandby(true);
+            add(Kind.SHUTDOWN, atMs);
+        } else {
+            add(Kind.KILL, atMs, 4000, Set.of(How.NO_DISK));
+            add(Kind.RESTART, atMs, 2000, Set.of());
+        }
+    }
+
+    private void changeLadderWithoutControl(int atMs, int ms) {
+        int fromMs = chance(50) ? 0 : time(0, atMs);
+        add(Kind.ABSENT, fromMs, atMs - fromMs, rendition(1));
+        add(Kind.CONTROL, Math.max(0, atMs - 2000), ms + 4000, Set.of());
+        add(Kind.KILL, time(atMs, atMs + ms));
+    }
+
+    private void unpublishDuringStart(int atMs, int ms) {
+        add(Kind.START, atMs);
+        incidents.add(chance(50)
+                ? new Incident(Kind.PAUSE, atMs, ms, Set.of(), dice.nextInt(16))
+                : new Incident(Kind.CONTROL, atMs, ms, Set.of(How.NEWCOMERS), 0));
+        add(Kind.UNPUBLISH, time(atMs, atMs + ms));
+    }
+
+    /** While a standby waits on the main encoder, which has stopped for good. */
+    private void tidyUpAfterTheEnd(int atMs) {
+        addStandby(true);
+        add(Kind.SHUTDOWN, atMs);
+        add(Kind.START, soonAfter(endMs + END_TAKES_MS), 0, Set.of(How.STANDBY));
+        add(Kind.UNPUBLISH, time(endMs + END_TAKES_MS, endMs + 3 * END_TAKES_MS));
+    }
+
+    /** After the channel has long stood still. */
+    private void resumeFromSpare(int atMs) {
+        int stopMs = time(startMs, atMs);
+        add(Kind.SHUTDOWN, stopMs);
+        add(Kind.OUTAGE, stopMs);
+        add(Kind.START, time(atMs, endMs), 0, chance(50) ? Set.of(How.SPARE) : Set.of(How.SPARE, How.STANDBY));
     }
 
     /** With its encoder and its publisher. A rendition may be slower to return, and files may be lost meanwhile. */
@@ -179,10 +205,14 @@ final class StoryDice {
     /** And what befalls their home. */
     private void drawPlayers() {
         for (int left = hasParts ? pick(1, 2, 3) : pick(0, 1, 1, 2, 3); left > 0; left--) {
-            add(Kind.JOIN, time(startMs, chance(60) ? (3 * startMs + endMs) / 4 : endMs));
+            int atMs = time(startMs, chance(60) ? (3 * startMs + endMs) / 4 : endMs);
+            add(Kind.JOIN, atMs);
+            if (chance(hasParts || startsLate ? 35 : 15)) {
+                add(List.of(Kind.REBOOT, Kind.REBOOT, Kind.BROWSE, Kind.SHORTAGE).get(dice.nextInt(4)), time(atMs + 2000, atMs + 12_000));
+            }
         }
-        for (Kind kind : List.of(Kind.REBOOT, Kind.BROWSE, Kind.SHORTAGE, Kind.REFUSALS)) {
-            for (int left = chance(kind == Kind.BROWSE && !hasParts ? 3 : 15) ? pick(1, 1, 2) : 0; left > 0; left--) {
+        for (Kind kind : List.of(Kind.REBOOT, Kind.SHORTAGE, Kind.REFUSALS)) {
+            for (int left = chance(12) ? pick(1, 1, 2) : 0; left > 0; left--) {
                 add(kind, time(startMs, endMs));
             }
         }
@@ -233,7 +263,7 @@ final class StoryDice {
             case UNPUBLISH -> List.of(maybe(50, How.PURGE));
             case JOIN ->
                 List.of(
-                        maybe(80, How.PAGE, How.PAGE, How.PAGE, hasParts ? How.PAGE : How.FFMPEG, How.FFMPEG),
+                        maybe(80, How.PAGE, How.PAGE, startsLate ? How.FFMPEG : How.PAGE, hasParts ? How.PAGE : How.FFMPEG, How.FFMPEG),
                         maybe(50, How.MPD),
                         maybe(50, How.AUTO),
                         maybe(50, How.PAUSES, How.REWINDS, How.SWITCHES, How.RANGED));

@@ -147,9 +147,9 @@ final class TimelineRules {
             }
         } else if (after.entry.stretch() < before.entry.stretch() && !isMpd) {
             stage.breach("discontinuity-went-back", pair);
-        } else if (excuses.hidesRestart(before.shot, after.shot)) {
+        } else if (excuses.hidesRestart(before.shot, after.shot) || Excuses.areOneAd(before.shot, after.shot)) {
             return;
-        } else if (!isMarked && (before.shot.run != after.shot.run || !isOneEncoder) && !before.shot.isAd) {
+        } else if (!isMarked && (before.shot.run != after.shot.run || !isOneEncoder)) {
             stage.breach("restart-unmarked", pair);
         } else if (!isMarked && step == (isMpd ? Story.SEGMENT_MS : 1) && after.shot.moment > before.shot.moment + 1) {
             stage.breach("hole-unstated", pair);
