@@ -91,14 +91,16 @@ final class Excuses {
         String rendition = urlOrRendition.replace("hearthcast-auto-", "").substring(0, 2);
         return rendition.matches("v[0-9]|au|su")
                 && story.all(Kind.ABSENT, Kind.LAG, Kind.UNREADABLE, Kind.RESTART)
-                        .anyMatch(one -> (one.kind() == Kind.ABSENT || one.namesRendition()) && one.concerns(rendition));
+                        .anyMatch(
+                                one -> (one.kind() == Kind.ABSENT || one.namesRendition()) && one.concerns(rendition));
     }
 
     /** The same for a recording, which needs it to be so near the end. */
     boolean mayHaveHungAtTheEnd(String rendition) {
         return story.all(Kind.ABSENT, Kind.LAG, Kind.UNREADABLE, Kind.RESTART)
                 .filter(one -> one.kind() == Kind.ABSENT || one.namesRendition())
-                .anyMatch(one -> one.concerns(rendition) && (one.untilMs() + LAST_MOMENTS_MS >= story.endMs() || story.has(Kind.SHUTDOWN)));
+                .anyMatch(one -> one.concerns(rendition)
+                        && (one.untilMs() + LAST_MOMENTS_MS >= story.endMs() || story.has(Kind.SHUTDOWN)));
     }
 
     /** publishing.md: a long window's past is listed before it is read, so one that the encoder lacks is found out late. */

@@ -169,7 +169,9 @@ final class Feed {
         shot.periodFrom = last == null || shot.isBreak || isCue ? moment : last.periodFrom;
         shot.isAbsent = isAbsent();
         int turn = moment + 3 * place;
-        boolean hasInput = story.during(Kind.BLACKOUT, (long) moment * Story.SEGMENT_MS).findAny().isEmpty();
+        boolean hasInput = story.during(Kind.BLACKOUT, (long) moment * Story.SEGMENT_MS)
+                .findAny()
+                .isEmpty();
         shot.isGap = !shot.isAd && !story.has(Trait.DASH) && (!hasInput || story.recurs(Trait.GAPS, turn));
         shot.isLost = !shot.isAd && story.inHls(Trait.RANGES) == 0 && story.recurs(Trait.LOST, turn);
         shot.lostPart = story.recurs(Trait.LOST_PARTS, turn) ? 1 : -1;

@@ -35,7 +35,11 @@ final class LibraryRules {
     /** It asks again after each new index. */
     void follow() {
         Title title = stage.control().current();
-        Long index = title == null ? null : stage.origins().confirmed.floorKey(SegmentKey.of(title.id(), TrackLayout.INDEX_TRACK, Integer.MAX_VALUE));
+        Long index = title == null
+                ? null
+                : stage.origins()
+                        .confirmed
+                        .floorKey(SegmentKey.of(title.id(), TrackLayout.INDEX_TRACK, Integer.MAX_VALUE));
         if (Objects.equals(index, lastIndex)) {
             return;
         }

@@ -24,7 +24,10 @@ final class MpdWriter {
         }
         int lastsS = 2 * (lead.made.getLast().moment + 1 - zero);
         StringBuilder text = new StringBuilder("<MPD xmlns='urn:mpeg:dash:schema:mpd:2011' minimumUpdatePeriod='PT2S'")
-                .append(lead.hasEnded ? " type='static' mediaPresentationDuration='PT" + lastsS + "S'" : " type='dynamic'")
+                .append(
+                        lead.hasEnded
+                                ? " type='static' mediaPresentationDuration='PT" + lastsS + "S'"
+                                : " type='dynamic'")
                 .append(" availabilityStartTime='" + Strands.EPOCH.plusSeconds(2L * zero) + "'")
                 .append(" timeShiftBufferDepth='PT" + Math.min(DAY_S, 2L * story.window()) + "S'>\n");
         periods.forEach((from, sets) -> {

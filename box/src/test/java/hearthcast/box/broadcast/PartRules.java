@@ -81,7 +81,8 @@ final class PartRules {
         long behindMs = stage.nowMs() - endMs - (long) listing.openParts().size() * Shot.PART_MS;
         if (endMs >= 0
                 && behindMs > MOST_BEHIND_MS
-                && stage.nowMs() > story.all(Kind.START).findFirst().orElseThrow().atMs() + WARM_UP_MS
+                && stage.nowMs()
+                        > story.all(Kind.START).findFirst().orElseThrow().atMs() + WARM_UP_MS
                 && stage.nowMs() < story.endMs()
                 && isUneventful(story)
                 && ++timesBehind > MOST_TIMES_BEHIND) {
@@ -96,6 +97,7 @@ final class PartRules {
                         == 1
                 && story.all(Kind.START).noneMatch(start -> start.is(How.SPARE) && story.has(Trait.SPARE_LAG))
                 && story.of(Trait.MAPS) != 2
-                && Stream.of(Trait.ADS, Trait.CUES, Trait.GAPS, Trait.LOST, Trait.LOST_PARTS).noneMatch(story::has);
+                && Stream.of(Trait.ADS, Trait.CUES, Trait.GAPS, Trait.LOST, Trait.LOST_PARTS)
+                        .noneMatch(story::has);
     }
 }

@@ -88,7 +88,11 @@ final class StoryDice {
     }
 
     private void addStandby(boolean isSpare) {
-        add(Kind.START, time(startMs, (3 * startMs + endMs) / 4), 0, isSpare ? Set.of(How.STANDBY, How.SPARE) : Set.of(How.STANDBY));
+        add(
+                Kind.START,
+                time(startMs, (3 * startMs + endMs) / 4),
+                0,
+                isSpare ? Set.of(How.STANDBY, How.SPARE) : Set.of(How.STANDBY));
     }
 
     private void drawFaults() {
@@ -161,9 +165,10 @@ final class StoryDice {
 
     private void unpublishDuringStart(int atMs, int ms) {
         add(Kind.START, atMs);
-        incidents.add(chance(50)
-                ? new Incident(Kind.PAUSE, atMs, ms, Set.of(), dice.nextInt(16))
-                : new Incident(Kind.CONTROL, atMs, ms, Set.of(How.NEWCOMERS), 0));
+        incidents.add(
+                chance(50)
+                        ? new Incident(Kind.PAUSE, atMs, ms, Set.of(), dice.nextInt(16))
+                        : new Incident(Kind.CONTROL, atMs, ms, Set.of(How.NEWCOMERS), 0));
         add(Kind.UNPUBLISH, time(atMs, atMs + ms));
     }
 
@@ -208,7 +213,10 @@ final class StoryDice {
             int atMs = time(startMs, chance(60) ? (3 * startMs + endMs) / 4 : endMs);
             add(Kind.JOIN, atMs);
             if (chance(hasParts || startsLate ? 35 : 15)) {
-                add(List.of(Kind.REBOOT, Kind.REBOOT, Kind.BROWSE, Kind.SHORTAGE).get(dice.nextInt(4)), time(atMs + 2000, atMs + 12_000));
+                add(
+                        List.of(Kind.REBOOT, Kind.REBOOT, Kind.BROWSE, Kind.SHORTAGE)
+                                .get(dice.nextInt(4)),
+                        time(atMs + 2000, atMs + 12_000));
             }
         }
         for (Kind kind : List.of(Kind.REBOOT, Kind.SHORTAGE, Kind.REFUSALS)) {
@@ -252,18 +260,30 @@ final class StoryDice {
             case START -> List.of(maybe(60, How.STANDBY), maybe(40, How.SPARE));
             case KILL -> List.of(maybe(50, How.STANDBY));
             case RESTART ->
-                List.of(maybe(50, How.CLOCKED, How.RESUMING, How.APPENDING), maybe(15, How.ENDING), chance(15) ? rendition(0) : Set.of());
+                List.of(
+                        maybe(50, How.CLOCKED, How.RESUMING, How.APPENDING),
+                        maybe(15, How.ENDING),
+                        chance(15) ? rendition(0) : Set.of());
             case SHUTDOWN -> List.of(maybe(60, How.ENDING));
             case LAG, UNREADABLE -> List.of(chance(80) ? rendition(0) : Set.of());
             case ABSENT -> List.of(rendition(1));
             case STORES, REFUSALS -> List.of(maybe(60, How.INDEXES, How.ASSETS, How.MEDIA));
             case CONTROL -> List.of(maybe(25, How.NEWCOMERS));
-            case OUTAGE -> List.of(maybe(80, How.FIRST, How.SECOND), maybe(70, How.CRASHED, How.CRASHED, How.OLD_DISK, How.NO_DISK));
+            case OUTAGE ->
+                List.of(
+                        maybe(80, How.FIRST, How.SECOND),
+                        maybe(70, How.CRASHED, How.CRASHED, How.OLD_DISK, How.NO_DISK));
             case LOSS -> List.of(maybe(100, How.INDEXES, How.ASSETS, How.ASSETS, How.MEDIA));
             case UNPUBLISH -> List.of(maybe(50, How.PURGE));
             case JOIN ->
                 List.of(
-                        maybe(80, How.PAGE, How.PAGE, startsLate ? How.FFMPEG : How.PAGE, hasParts ? How.PAGE : How.FFMPEG, How.FFMPEG),
+                        maybe(
+                                80,
+                                How.PAGE,
+                                How.PAGE,
+                                startsLate ? How.FFMPEG : How.PAGE,
+                                hasParts ? How.PAGE : How.FFMPEG,
+                                How.FFMPEG),
                         maybe(50, How.MPD),
                         maybe(50, How.AUTO),
                         maybe(50, How.PAUSES, How.REWINDS, How.SWITCHES, How.RANGED));
