@@ -23,11 +23,15 @@ Each lease has a box of its own, so the oracle is exact. No lease is paid twice,
 
 On the code of 0.7.0, 8 of 150 seeds failed. One paid a lease twice, one lost seven, and six ended in a refusal that the truth could not lift.
 
+My first oracle also blamed the ledger for periods that lay unpaid in the other folder, and for a right refusal after each folder's backup had been restored in turn.
+
 ## What else it changed
 
 - **A lone group has no other to ask.** `close` reconciles unasked from `latest.backup`, and a stale folder's pays a later period again. It now also asks [the servers that keep sightings](ledger-sightings.md)
   how many periods the group has known, and wants the operator's word if that is more, or if none answers. Dropping the unasked step would be simpler, but it breaks scripts that rely on it.
 - **A group that knows a later period never closes an earlier one.** After `--paid` with only the last name, new credit went into a period that had been paid.
+- **Nor one that another group counts as paid.** Seed 2,106 found that in the first fix: with three groups, one was told of a period, one had closed it, and the third then put its new credit there.
+  No export could be whole. `close` now refuses, and asks for the period's file or its name.
 - **A close that is finished late** gave the later groups the first one's ceiling, for days more of credit. It is now the same rate for the longer time.
 - **A close that finishes another's names it.** A failed close under a mistyped name was finished in silence, and its credit was never exported.
 

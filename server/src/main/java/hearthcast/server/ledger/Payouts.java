@@ -156,7 +156,13 @@ public final class Payouts {
     private boolean closesAnother(PeriodSpans spans) throws IOException {
         for (String name : spans.kept()) {
             List<Integer> unclosed = files.has(name) ? List.of() : spans.unclosed(name);
-            if (!unclosed.isEmpty()) {
+            if (!unclosed.isEmpty() && spans.countsAsPaid(name)) {
+                throw new BadInput(
+                        "some ledger groups count period " + name + " as paid, but not group " + unclosed.getFirst()
+                                + ": copy the payouts/ that has it here, or run `hearthcast ledger reconcile --paid "
+                                + name + "`");
+            }
+            if (!unclosed.isEmpty() && spans.isKeptByAllThatKnow(name)) {
                 Moment ended = spans.ended(name).orElseThrow();
                 long first = spans.closings(name)
                         .mapToLong(Periods.Closed::ceilingBytes)

@@ -91,8 +91,18 @@ record PeriodSpans(List<Periods> groups) {
                 .toList();
         boolean isWhole = lacking(name).isEmpty()
                 && (span(name) > 0 || groups.stream().allMatch(periods -> periods.knows(name) || !periods.inDoubt()))
-                && holders.stream().map(groups::get).allMatch(periods -> periods.isKept(periods.find(name)));
+                && isKeptByAllThatKnow(name);
         return isWhole ? holders : List.of();
+    }
+
+    /** Otherwise it can never be read whole again, and credit that a group puts into it is never paid. */
+    boolean isKeptByAllThatKnow(String name) {
+        return groups.stream().allMatch(periods -> !periods.knows(name) || periods.isKept(periods.find(name)));
+    }
+
+    /** Whether a restored group has been told so. */
+    boolean countsAsPaid(String name) {
+        return groups.stream().anyMatch(periods -> periods.forgotten().contains(name));
     }
 
     private List<Integer> lacking(String name) {

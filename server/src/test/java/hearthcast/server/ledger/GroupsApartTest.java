@@ -39,7 +39,7 @@ class GroupsApartTest {
     @BeforeEach
     void earnAndBackUp() throws IOException {
         cluster = NewCluster.init(
-                temp.resolve("cluster"), TestCluster.builder().ledgerGroups(2).build());
+                temp.resolve("cluster"), TestCluster.builder().ledgerGroups(3).build());
         ledger = new MemoryLedger(cluster);
         payouts = new Payouts(cluster, ledger);
         backup = temp.resolve("backup");
@@ -73,7 +73,7 @@ class GroupsApartTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aRepeatedCloseTakesInAGroupThatHasLostIt(int lost) throws IOException {
-        closeCutAfter(2, "p1");
+        closeCutAfter(3, "p1");
         ledger.restore(lost, backup);
         assertThatThrownBy(() -> ceilings("p1")).hasMessageContaining("cut short");
         reconcile(List.of());
@@ -110,6 +110,22 @@ class GroupsApartTest {
         payouts.close("p3", CEILING);
 
         assertThat(ceilings("p3")).containsOnlyKeys(BEN + 2);
+    }
+
+    @Test
+    void norIntoOneThatAnotherGroupCountsAsPaid() throws IOException {
+        payouts.close("p1", CEILING);
+        ledger.restore(0, backup);
+        reconcile(List.of("p1"));
+        DurableFiles.deleteTree(cluster.payoutsDir());
+        ledger.restore(1, backup);
+        reconcile(List.of());
+        ledger.credit(BEN + 2);
+
+        assertThatThrownBy(() -> payouts.close("p2", CEILING)).hasMessageContaining("--paid p1");
+        reconcile(List.of("p1"));
+        payouts.close("p2", CEILING);
+        assertThat(ceilings("p2")).containsOnlyKeys(BEN + 2);
     }
 
     @Test

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random histories of three groups and two cluster folders, with restores of any groups, commands that are cut short, and files
- * that are cut. The operator tells the truth, accepts no loss or replay, and pays only after a close has succeeded.
+ * that are cut. The operator tells the truth, accepts no replay, and pays each period of the ledger once it is saved.
  */
 class PayoutHistoriesTest {
     private static final int GROUPS = 3;
@@ -91,9 +91,13 @@ class PayoutHistoriesTest {
             }
             ClusterDir folder = FOLDERS.getFirst();
             copy(offsite(), folder.payoutsDir());
-            assertThat(reconcile(folder) && close(folder, "last"))
-                    .as(story::toString)
-                    .isTrue();
+            if (!reconcile(folder, false)) {
+                // Each folder's backup was restored in turn, and only one of them went on.
+                assertThat(story.getLast()).as(story::toString).contains("is not known to follow from");
+                assertThat(reconcile(folder, true)).as(story::toString).isTrue();
+                owed.clear();
+            }
+            assertThat(close(folder, "last")).as(story::toString).isTrue();
         }
     }
 
@@ -108,7 +112,7 @@ class PayoutHistoriesTest {
             }
             case 7, 8 -> {
                 maybeCut();
-                reconcile(folder);
+                reconcile(folder, false);
             }
             case 9 -> {
                 story.add("copy payouts to " + folder.path().getFileName());
@@ -156,27 +160,32 @@ class PayoutHistoriesTest {
         }
     }
 
-    private boolean reconcile(ClusterDir folder) {
-        Reconciliation.Word word = new Reconciliation.Word(List.copyOf(paid), Carried.UNKNOWN, false, false);
-        return succeeds(folder, "reconcile " + paid, () -> new Reconciliation(folder, ledger).reconcile(word));
+    private boolean reconcile(ClusterDir folder, boolean acceptsLoss) throws IOException {
+        Reconciliation.Word word = new Reconciliation.Word(List.copyOf(paid), Carried.UNKNOWN, false, acceptsLoss);
+        boolean isReconciled =
+                succeeds(folder, "reconcile " + paid, () -> new Reconciliation(folder, ledger).reconcile(word));
+        paySaved(folder);
+        return isReconciled;
     }
 
     private boolean close(ClusterDir folder, String name) throws IOException {
         owedAtFirstTry.putIfAbsent(name, new HashSet<>(owed));
-        if (!succeeds(folder, "close " + name, () -> new Payouts(folder, ledger).close(name, CEILING))) {
-            return false;
+        boolean isClosed = succeeds(folder, "close " + name, () -> new Payouts(folder, ledger).close(name, CEILING));
+        paySaved(folder);
+        if (isClosed) {
+            assertThat(paidIn.keySet()).as(story::toString).containsAll(owedAtFirstTry.get(name));
         }
-        for (String period : owedAtFirstTry.keySet()) {
-            if (!paid.contains(period) && new PayoutFiles(folder).has(period)) {
+        return isClosed;
+    }
+
+    private void paySaved(ClusterDir folder) throws IOException {
+        PayoutFiles files = new PayoutFiles(folder);
+        for (String period : new PeriodSpans(ledger.periods()).names()) {
+            if (!paid.contains(period) && files.has(period)) {
                 pay(folder, period);
+                Files.copy(files.backup(), offsite().resolve("latest.backup"), StandardCopyOption.REPLACE_EXISTING);
             }
         }
-        assertThat(paidIn.keySet()).as(story::toString).containsAll(owedAtFirstTry.get(name));
-        Files.copy(
-                new PayoutFiles(folder).backup(),
-                offsite().resolve("latest.backup"),
-                StandardCopyOption.REPLACE_EXISTING);
-        return true;
     }
 
     private void pay(ClusterDir folder, String period) throws IOException {
@@ -223,7 +232,7 @@ class PayoutHistoriesTest {
         }
     }
 
-    /** Has each period that was paid, and the backup of the last close that succeeded. */
+    /** Has each period that was paid, and the backup that lay beside the last. */
     private static Path offsite() {
         return temp.resolve("offsite");
     }
