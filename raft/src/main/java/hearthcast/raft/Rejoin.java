@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rejoin {
     private final List<Integer> peers;
-    private final Hearsay hearsay;
+    private final Outsiders outsiders;
     private Standing own;
     private final Map<Integer, TermIndex> lowest = new HashMap<>();
     private final Map<Integer, Standing> heard = new HashMap<>();
@@ -64,8 +64,8 @@ final class Rejoin {
         this(peers, own, () -> Repute.NEW);
     }
 
-    Rejoin(List<Integer> peers, Standing own, Hearsay hearsay) {
-        this.hearsay = hearsay;
+    Rejoin(List<Integer> peers, Standing own, Outsiders outsiders) {
+        this.outsiders = outsiders;
         this.own = own;
         this.peers = peers;
         term = own.term();
@@ -100,7 +100,7 @@ final class Rejoin {
         });
         if (!reachesSightings
                 && promisedFloor().isPresent()
-                && hearsay.sightings().isPresent()) {
+                && outsiders.sightings().isPresent()) {
             if (beginsAnew && missedSighting().isPresent()) {
                 term = termOfRecovery();
             }
@@ -121,7 +121,7 @@ final class Rejoin {
         List<Standing> disks = Stream.concat(Stream.of(own), heard.values().stream())
                 .filter(Standing::hasSnapshot)
                 .toList();
-        return hearsay.sightings().orElse(List.of()).stream()
+        return outsiders.sightings().orElse(List.of()).stream()
                 .filter(seen ->
                         !disks.isEmpty() && seen.lineage() == disks.getFirst().lineage())
                 .filter(seen -> seen.recoveries() >= term / Health.TERMS_PER_RECOVERY)
@@ -271,7 +271,7 @@ final class Rejoin {
         if (reachesSightings) {
             return "";
         }
-        if (hearsay.sightings().isEmpty()) {
+        if (outsiders.sightings().isEmpty()) {
             return "no other server says how far its group had come; start control, or on two replicas"
                     + risk.substring(1);
         }

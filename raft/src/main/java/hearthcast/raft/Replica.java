@@ -93,13 +93,13 @@ public final class Replica implements AutoCloseable {
     }
 
     /** The same, but it also hears other servers. A folder that is as it was founded counts as lost if the group has run. */
-    public static Replica start(ReplicaConfig config, StateMachine machine, Hearsay hearsay) {
+    public static Replica start(ReplicaConfig config, StateMachine machine, Outsiders outsiders) {
         DataDir dir = new DataDir(config.dir(), config.group(), config.index());
         try {
             dir.checkOwnedBy(config.cluster());
             return Resources.opening(resources -> {
                 resources.add(FolderLock.take(config.dir()));
-                Supervisor supervisor = new Supervisor(config, machine, dir, hearsay);
+                Supervisor supervisor = new Supervisor(config, machine, dir, outsiders);
                 resources.add(new PeerServer(config, supervisor));
                 supervisor.start();
                 return new Replica(supervisor, resources);

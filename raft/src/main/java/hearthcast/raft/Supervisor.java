@@ -32,7 +32,7 @@ final class Supervisor {
 
     private final ReplicaConfig config;
     private final StateMachine machine;
-    private final Hearsay hearsay;
+    private final Outsiders outsiders;
     private final OtherReplicas peers;
     private final DataDir dir;
     private final Provenance provenance;
@@ -57,8 +57,8 @@ final class Supervisor {
     private Head snapshot = Head.NONE;
     private @Nullable Promised promised;
 
-    Supervisor(ReplicaConfig config, StateMachine machine, DataDir dir, Hearsay hearsay) {
-        this.hearsay = hearsay;
+    Supervisor(ReplicaConfig config, StateMachine machine, DataDir dir, Outsiders outsiders) {
+        this.outsiders = outsiders;
         this.config = config;
         this.machine = machine;
         peers = new OtherReplicas(config, Head.NONE.lineage());
@@ -187,13 +187,13 @@ final class Supervisor {
     /** Ends only by an exception. */
     private void takePart() throws IOException, InterruptedException {
         Standing own = inspect();
-        Rejoin rejoin = new Rejoin(peers.indexes(), own, hearsay);
-        while (own.isUnused() && hearsay.repute() == Repute.UNKNOWN) {
+        Rejoin rejoin = new Rejoin(peers.indexes(), own, outsiders);
+        while (own.isUnused() && outsiders.repute() == Repute.UNKNOWN) {
             trouble = "it is as it was founded, and waits to hear from other servers whether its group has run";
             pause(TICK);
         }
         if (own.isUnused()) {
-            rejoin.onRepute(hearsay.repute());
+            rejoin.onRepute(outsiders.repute());
         }
         if (promised != null) {
             rejoin.remember(promised);

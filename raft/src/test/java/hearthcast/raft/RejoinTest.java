@@ -11,7 +11,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class RejoinTest {
-    private static final class Seen implements Hearsay {
+    private static final class Seen implements Outsiders {
         Optional<List<Sighting>> all = Optional.empty();
 
         @Override

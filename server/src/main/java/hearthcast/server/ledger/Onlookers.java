@@ -10,7 +10,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Json;
 import hearthcast.common.process.Health;
-import hearthcast.raft.Hearsay;
+import hearthcast.raft.Outsiders;
 import hearthcast.raft.Replica;
 import hearthcast.raft.Repute;
 import hearthcast.raft.Sighting;
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * The servers outside the ledger that keep a {@link SightingDesk} for one group: control's replicas, and a few origins and
  * schedulers. The leader tells them of all credit within a second, and a replica asks them before it starts.
  */
-final class Onlookers implements Hearsay {
+final class Onlookers implements Outsiders {
     private static final Logger LOG = LoggerFactory.getLogger(Onlookers.class);
     private static final int OF_EACH_ROLE = 3;
     private static final Duration TIMEOUT = Duration.ofSeconds(3);

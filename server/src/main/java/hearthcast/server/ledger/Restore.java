@@ -27,7 +27,7 @@ public final class Restore {
     private static final String ADDED_SINCE =
             "its group is newer than the backup. If all three have lost their data, add --all-lost";
     private static final String HOLDS_MORE =
-            "%s holds credit or periods that the backup lacks. If the other two have lost theirs, start them empty, and"
+            " holds credit or periods that the backup lacks. If the other two have lost theirs, start them empty, and"
                     + " `hearthcast recover` one. To go back to the backup all the same, add --accept-loss";
 
     /** How far a group's accounts have come. */
@@ -69,7 +69,7 @@ public final class Restore {
                 Extent restored = Extent.of(restored(group, backup, latest(cluster, dataDirs), _ -> {}));
                 for (Server replica : replicas) {
                     if (!spared.containsKey(replica) && holdsMore(cluster, replica, dataDirs, restored)) {
-                        replicas.forEach(each -> spared.put(each, HOLDS_MORE.formatted(replica.name())));
+                        replicas.forEach(each -> spared.put(each, replica.name() + HOLDS_MORE));
                     }
                 }
             }
