@@ -3,6 +3,7 @@ package hearthcast.box.playback;
 import static hearthcast.origin.source.Cdn.media;
 import static hearthcast.origin.source.Cdn.ok;
 import static hearthcast.origin.source.Cdn.status;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +22,8 @@ import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.Input.Flag;
 import hearthcast.publisher.read.Input.Keys;
+import hearthcast.publisher.read.PackageFiles;
+import hearthcast.publisher.read.Reference;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -787,6 +790,44 @@ class SourceSecretsTest extends PackageStage {
                 <MPD mediaPresentationDuration="PT2S"><Period>%s<AdaptationSet><ContentProtection>%s</ContentProtection>
                 <Representation id="v"><SegmentTemplate duration="2" media="$Number$.m4s"/>
                 </Representation></AdaptationSet></Period></MPD>""".formatted(inPeriod, protection));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pssh", "emsg", "event track", "packets", "packed audio"})
+    void aSegmentIsRefusedIfItsMetadataRepeatsAToken(String kind) throws Exception {
+        Input input = input("/v.m3u8?token=" + TOKEN);
+        cdn.script = ask -> ask.name().equals("v.m3u8") ? ok(playlist("", "s.m4s")) : ok(withMetadata(kind, TOKEN));
+        assertThatThrownBy(() -> publish(new Edition(input))).hasMessageContainingAll("s.m4s", "repeats a credential");
+        assertThatThrownBy(() -> new PackageFiles(input, true)
+                        .checkPart(
+                                Reference.whole(Reference.Kind.SEGMENT, "s.m4s", cdn.url("/s.m4s"), ""),
+                                withMetadata(kind, TOKEN)))
+                .hasMessageContaining("repeats a credential");
+
+        cdn.script = ask -> ask.name().equals("v.m3u8") ? ok(playlist("", "s.m4s")) : ok(withMetadata(kind, "othersesam"));
+        publish(new Edition(input));
+        assertThat(cluster.titles).containsKey("show");
+    }
+
+    private static byte[] withMetadata(String kind, String value) {
+        String url = "https://ads.invalid/?t=" + value;
+        String fragment = box("moof", "") + box("mdat", "\0\1\2\3");
+        String tag = "ID3\4\0\0\0\0\0" + (char) url.length() + url;
+        // The value begins in one packet, and ends in the next but one.
+        String unit = "\0\0\1\u00bd\0\0\u0080\0\0" + "ID3" + "\0".repeat(172 - url.length() + 5) + url + "\0".repeat(184);
+        String video = "G\1\0\20" + "\1".repeat(184);
+        String bytes = switch (kind) {
+            case "pssh" -> box("moov", box("pssh", new String(url.getBytes(UTF_16LE), ISO_8859_1))) + fragment;
+            case "emsg" -> box("styp", "msdh") + box("emsg", url) + fragment;
+            case "event track" -> box("moof", "") + box("mdat", box("emib", url));
+            case "packets" -> "G@\25\20" + unit.substring(0, 184) + video + "G\0\25\21" + unit.substring(184, 368) + video;
+            default -> tag + "\u00ff\u00f1\0\0";
+        };
+        return bytes.getBytes(ISO_8859_1);
+    }
+
+    private static String box(String type, String content) {
+        return "\0\0\0" + (char) (8 + content.length()) + type + content;
     }
 
     private Input input(String path) {

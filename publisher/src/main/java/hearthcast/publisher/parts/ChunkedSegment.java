@@ -88,7 +88,7 @@ public final class ChunkedSegment implements PartSource {
     public long read(Sink sink) throws IOException, InterruptedException {
         CmafChunks fragments = new CmafChunks(initialization, MOST_BYTES);
         PartCutter cutter = new PartCutter(fragments, durationUs(), part -> {
-            PackageFiles.checkPart(file(), part.media());
+            template.files.checkPart(file(), part.media());
             sink.accept(part);
         });
         byte[] buffer = new byte[READ_BYTES];

@@ -168,7 +168,7 @@ public final class HlsParts {
             if (media.length == 0 || (file.isWhole() && Containers.isCutShort(media))) {
                 return false;
             }
-            PackageFiles.checkPart(file, media);
+            files.checkPart(file, media);
             boolean isLast = ++place == listed.parts().size() && listed.isComplete();
             sink.accept(new PartSource.Made(media, part.durationUs(), part.isIndependent(), isLast));
             return true;

@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.origin.format.Aes128;
 import hearthcast.origin.format.FileRole;
 import hearthcast.origin.format.Format;
+import hearthcast.origin.format.Metadata;
 import hearthcast.origin.format.SealedSizes;
 import hearthcast.origin.format.Shape;
 import hearthcast.origin.source.HttpSource;
@@ -240,7 +241,7 @@ public final class PackageFiles {
         return new Content(read(file, file.offset(), (int) length), stat, null);
     }
 
-    /** Refuses text that homes would get as it is, such as chapters or subtitles, if it repeats a credential. */
+    /** Refuses a file that homes would get as it is, if its text or its metadata repeat a credential. */
     private Content forHomes(Reference file, Body body) {
         boolean isPassedOn =
                 (file.kind() == Kind.SEGMENT || file.kind() == Kind.ASSET) && file.role() != FileRole.ANYTHING;
@@ -248,7 +249,18 @@ public final class PackageFiles {
         if (format.isText() && web.tokens(null, null).areInFile(body.bytes(), format)) {
             throw new BadInput(file.shown() + ": " + SourceTokens.REFUSAL);
         }
+        if (isPassedOn && !format.isText()) {
+            checkMetadata(file, body.bytes());
+        }
         return new Content(body.bytes(), body.stat(), body.url());
+    }
+
+    /** Of the tokens that the source has listed, only its own counts, or each segment would cost as much as all. */
+    private void checkMetadata(Reference file, byte[] media) {
+        byte[] metadata = Metadata.of(media);
+        if (metadata.length > 0 && web.tokens(file.path(), file.url()).areInFile(metadata, Format.SUBTITLES)) {
+            throw new BadInput(file.shown() + ": " + SourceTokens.REFUSAL);
+        }
     }
 
     /** A segment that is being made, to be closed by the caller. Null if its server does not send it in chunks. */
@@ -269,9 +281,12 @@ public final class PackageFiles {
     }
 
     /** A fetched part has to be sound or pictures. Text may be a message, and may have a credential that only the next part completes. */
-    public static void checkPart(Reference file, byte[] media) {
+    public void checkPart(Reference file, byte[] media) {
         if (file.url() != null && media.length > 0 && Format.ofContent(media) != Format.CONTAINER) {
             throw bad(file.where(), file.shown() + ": " + FileRole.SEGMENT.refusal(), null);
+        }
+        if (file.url() != null) {
+            checkMetadata(file, media);
         }
     }
 

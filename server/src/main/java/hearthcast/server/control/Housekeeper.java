@@ -15,6 +15,7 @@ import hearthcast.server.directory.LedgerMark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -138,7 +139,10 @@ final class Housekeeper implements AutoCloseable {
                 .keySet()
                 .removeAll(
                         Leftovers.mayBeListed(now.pages(), now.settings().spec().origins(), answers.keySet()));
-        List<Integer> unused = leftovers.unused(candidates, asked, answers, System.nanoTime());
+        Map<Integer, List<Integer>> companions = Leftovers.companions(now.pages());
+        Map<Server, int[]> inUse = new HashMap<>(answers);
+        inUse.replaceAll((_, busy) -> Leftovers.accompanied(busy, companions));
+        List<Integer> unused = leftovers.unused(candidates, asked, inUse, System.nanoTime());
         if (!unused.isEmpty()) {
             List<Integer> ids = unused.subList(0, Math.min(unused.size(), MOST_PER_COMMAND));
             // Each goes only if it still is what it was idle as.

@@ -6,10 +6,13 @@ import hearthcast.client.directory.CatalogPage;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.directory.Keepers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,6 +65,59 @@ final class Leftovers {
                 .filter(edition -> unheard.contains(edition.getValue()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+    }
+
+    /**
+     * By replaced live edition, those that are in use while it is. A recording's index is in its programme's last edition, its segments
+     * in all, and servers hear only of the one that is fetched from. An unfinished programme may have been joined to the next as well.
+     * Origins speak for the programme that is published.
+     */
+    static Map<Integer, List<Integer>> companions(Collection<CatalogPage> pages) {
+        record Programme(String name, long id) {}
+        Set<Programme> published = pages.stream()
+                .flatMap(page -> page.titles().values().stream())
+                .filter(Title::live)
+                .map(title -> new Programme(title.name(), title.programme()))
+                .collect(Collectors.toSet());
+        Set<Integer> ended = pages.stream()
+                .flatMap(page -> page.publications().entrySet().stream())
+                .filter(publication -> publication.getValue().ended())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+        Map<String, Map<Long, List<Integer>>> byName = pages.stream()
+                .flatMap(page -> page.replaced().values().stream())
+                .filter(title -> title.live() && !published.contains(new Programme(title.name(), title.programme())))
+                .sorted(Comparator.comparingInt(Title::id))
+                .collect(Collectors.groupingBy(
+                        Title::name,
+                        Collectors.groupingBy(
+                                Title::programme,
+                                LinkedHashMap::new,
+                                Collectors.mapping(Title::id, Collectors.toList()))));
+        Map<Integer, List<Integer>> companions = new HashMap<>();
+        for (Map<Long, List<Integer>> ofName : byName.values()) {
+            List<List<Integer>> programmes = List.copyOf(ofName.values());
+            for (int at = 0; at < programmes.size(); at++) {
+                List<Integer> own = programmes.get(at);
+                List<Integer> all = new ArrayList<>(own);
+                if (at > 0 && !ended.contains(programmes.get(at - 1).getLast())) {
+                    all.addAll(programmes.get(at - 1));
+                }
+                if (at + 1 < programmes.size() && !ended.contains(own.getLast())) {
+                    all.addAll(programmes.get(at + 1));
+                }
+                own.forEach(id -> companions.put(id, all));
+            }
+        }
+        return companions;
+    }
+
+    /** With their {@link #companions}. */
+    static int[] accompanied(int[] busy, Map<Integer, List<Integer>> companions) {
+        return Arrays.stream(busy)
+                .flatMap(id -> companions.getOrDefault(id, List.of(id)).stream().mapToInt(Integer::intValue))
+                .distinct()
+                .toArray();
     }
 
     /**

@@ -10,11 +10,15 @@ import hearthcast.client.directory.Publication;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.directory.Keepers;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LeftoversTest {
     private static final int STORED_BY_AN_OLD_VERSION = 0;
@@ -88,6 +92,25 @@ class LeftoversTest {
 
         assertThat(Leftovers.mayBeListed(pages, origins, others)).containsExactly(0);
         assertThat(Leftovers.mayBeListed(pages, origins, Set.copyOf(keepers))).isEmpty();
+    }
+
+    /** Editions 0 and 1 are of one event, 2 is unfinished, 3 and 4 are the next two events, and 5 and 6 are on air. */
+    @ParameterizedTest
+    @CsvSource({"0, 0 1", "1, 0 1", "2, 2 3", "3, 2 3", "4, 4", "5, 5", "6, 6"})
+    void aReplacedRecordingIsInUseAsAWhole(int played, String inUse) {
+        long[] programmes = {10, 10, 11, 12, 13, 14, 14};
+        Map<Integer, Title> replaced = new HashMap<>();
+        for (int id = 0; id < programmes.length; id++) {
+            replaced.put(id, new Title(id, "tv", title(id, "tv").tracks(), true, 0, 0).withProgramme(programmes[id]));
+        }
+        Map<Integer, Title> listed = Map.of(6, replaced.remove(6));
+        Publication ended = new Publication("tv", "", false, 0).withEnd();
+        CatalogPage page = new CatalogPage(
+                listed, Map.of(), Set.of(), replaced, Map.of(1, ended, 3, ended), Map.of(), Map.of(), Map.of(), Map.of());
+
+        assertThat(Leftovers.accompanied(new int[] {played}, Leftovers.companions(List.of(page))))
+                .containsExactlyInAnyOrder(
+                        Stream.of(inUse.split(" ")).mapToInt(Integer::parseInt).toArray());
     }
 
     private List<Integer> unusedAt(int minute, Integer... busy) {
