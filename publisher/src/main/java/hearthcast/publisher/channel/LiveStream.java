@@ -127,6 +127,10 @@ public final class LiveStream {
 
     private long sentAtMs;
     private long trimmedAtMs;
+
+    /** By rendition. Trims are a turn behind, since homes may still go by an earlier index. */
+    private Map<Integer, Long> oldestAtLastTrim = Map.of();
+
     private boolean dirty;
     private boolean ended;
 
@@ -620,12 +624,13 @@ public final class LiveStream {
         dirty = false;
         offeredTracks = listing().title().tracks().size();
         Map<String, String> texts = source.render(ended, offeredTracks);
-        retained = live.files.retained(nowMs);
+        LiveFiles.Retained kept = live.files.retained(nowMs);
         // A promised segment changes no text when it comes.
         boolean hadPromised = last != null && !lastIndex().promising().isEmpty();
         if (texts.equals(published) && !live.files.hasUnsent() && !hadPromised) {
             return;
         }
+        retained = kept;
         published = texts;
         indexedAtMs = nowMs;
         List<TitleIndex.Rung> rungs = LiveListing.watched(tracks()).stream()
@@ -747,7 +752,10 @@ public final class LiveStream {
                 // A reunion needs that edition's own pages and segments, of which this stream knows nothing.
                 .filter(key -> prologue == null || SegmentKey.title(key) == id)
                 .forEach(key -> oldest.merge(SegmentKey.rendition(key), key, Math::min));
-        for (long key : oldest.values()) {
+        Map<Integer, Long> earlier = oldestAtLastTrim;
+        oldestAtLastTrim = oldest;
+        for (long needed : oldest.values()) {
+            long key = Math.min(needed, earlier.getOrDefault(SegmentKey.rendition(needed), 0L));
             if (SegmentKey.sequence(key) > 0) {
                 destination.store().trim(SegmentKey.title(key), SegmentKey.track(key), SegmentKey.sequence(key));
             }
