@@ -804,7 +804,8 @@ class SourceSecretsTest extends PackageStage {
                                 withMetadata(kind, TOKEN)))
                 .hasMessageContaining("repeats a credential");
 
-        cdn.script = ask -> ask.name().equals("v.m3u8") ? ok(playlist("", "s.m4s")) : ok(withMetadata(kind, "othersesam"));
+        cdn.script =
+                ask -> ask.name().equals("v.m3u8") ? ok(playlist("", "s.m4s")) : ok(withMetadata(kind, "othersesam"));
         publish(new Edition(input));
         assertThat(cluster.titles).containsKey("show");
     }
@@ -814,13 +815,15 @@ class SourceSecretsTest extends PackageStage {
         String fragment = box("moof", "") + box("mdat", "\0\1\2\3");
         String tag = "ID3\4\0\0\0\0\0" + (char) url.length() + url;
         // The value begins in one packet, and ends in the next but one.
-        String unit = "\0\0\1\u00bd\0\0\u0080\0\0" + "ID3" + "\0".repeat(172 - url.length() + 5) + url + "\0".repeat(184);
+        String unit =
+                "\0\0\1\u00bd\0\0\u0080\0\0" + "ID3" + "\0".repeat(172 - url.length() + 5) + url + "\0".repeat(184);
         String video = "G\1\0\20" + "\1".repeat(184);
         String bytes = switch (kind) {
             case "pssh" -> box("moov", box("pssh", new String(url.getBytes(UTF_16LE), ISO_8859_1))) + fragment;
             case "emsg" -> box("styp", "msdh") + box("emsg", url) + fragment;
             case "event track" -> box("moof", "") + box("mdat", box("emib", url));
-            case "packets" -> "G@\25\20" + unit.substring(0, 184) + video + "G\0\25\21" + unit.substring(184, 368) + video;
+            case "packets" ->
+                "G@\25\20" + unit.substring(0, 184) + video + "G\0\25\21" + unit.substring(184, 368) + video;
             default -> tag + "\u00ff\u00f1\0\0";
         };
         return bytes.getBytes(ISO_8859_1);

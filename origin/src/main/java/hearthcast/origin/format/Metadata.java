@@ -39,7 +39,8 @@ public final class Metadata {
 
     private static boolean mayHaveText(Box box) {
         return switch (box.type()) {
-            case "mdat" -> EVENTS.contains(Containers.typeAt(box.bytes(), box.start())) || isId3(box.bytes(), box.start());
+            case "mdat" ->
+                EVENTS.contains(Containers.typeAt(box.bytes(), box.start())) || isId3(box.bytes(), box.start());
             case "moof" -> box.find("pssh").findAny().isPresent();
             default -> !BOXES_OF_NUMBERS.contains(box.type());
         };
@@ -79,7 +80,8 @@ public final class Metadata {
     private static boolean startsMetadata(byte[] stream, int pes) {
         long startCode = Containers.number(stream, pes, Integer.BYTES);
         return startCode == METADATA_STREAM
-                || (startCode == PRIVATE_STREAM && isId3(stream, pes + 9 + (int) Containers.number(stream, pes + 8, 1)));
+                || (startCode == PRIVATE_STREAM
+                        && isId3(stream, pes + 9 + (int) Containers.number(stream, pes + 8, 1)));
     }
 
     private static boolean isId3(byte[] bytes, int at) {

@@ -17,7 +17,7 @@ import org.w3c.dom.Element;
 public final class DashSalvage {
     private DashSalvage() {}
 
-    /** @param text with marks for its lost pages */
+    /** The text has marks for its lost pages. */
     public static String mend(String path, String text, TitleIndex rest) {
         byte[] known = Pages.MARK.matcher(text).replaceAll("").getBytes(UTF_8);
         Element root = new Mpd(path, known, new PublishedNames(path), null).root();

@@ -44,10 +44,7 @@ public final class HlsSalvage {
         this.pages = pages;
     }
 
-    /**
-     * @param text with marks for its lost pages
-     * @param pages all that the index had
-     */
+    /** The text has marks for its lost pages, which are among these. */
     public static String mend(String path, String text, TitleIndex rest, Pages pages) {
         return text.contains("#EXTINF") ? new HlsSalvage(PublishedNames.read(path, text), rest, pages).mend() : text;
     }

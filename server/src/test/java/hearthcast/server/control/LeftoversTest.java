@@ -106,7 +106,15 @@ class LeftoversTest {
         Map<Integer, Title> listed = Map.of(6, replaced.remove(6));
         Publication ended = new Publication("tv", "", false, 0).withEnd();
         CatalogPage page = new CatalogPage(
-                listed, Map.of(), Set.of(), replaced, Map.of(1, ended, 3, ended), Map.of(), Map.of(), Map.of(), Map.of());
+                listed,
+                Map.of(),
+                Set.of(),
+                replaced,
+                Map.of(1, ended, 3, ended),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of());
 
         assertThat(Leftovers.accompanied(new int[] {played}, Leftovers.companions(List.of(page))))
                 .containsExactlyInAnyOrder(
