@@ -132,8 +132,9 @@ class OnlyCopiesTest {
         try (OriginClient publisher = OriginClient.open(cluster.dir)) {
             int id = cluster.control.begin(name, "", false);
             long key = SegmentKey.of(id, 0, 0);
-            publisher.put(List.of(cluster.sign(key)));
-            Track track = new Track(600, TwoOrigins.SEGMENT_BYTES, 4_000, 1, Track.NONE);
+            // An origin reads the last of this track unasked, as the title's index.
+            publisher.put(List.of(cluster.sign(key), cluster.sign(key + 1)));
+            Track track = new Track(600, TwoOrigins.SEGMENT_BYTES, 4_000, 2, Track.NONE);
             cluster.control.commit(new Title(id, name, List.of(track), false, 0, 0));
             return key;
         }
