@@ -234,11 +234,13 @@ sealed interface Command {
         String refusalIn(ControlState.View now);
     }
 
-    /** Retires origins, unless the {@link Holdings} are no longer those that were checked. */
+    /** Retires origins, unless the {@link OriginDuties} are no longer those that were checked. */
     record ApplyChecked(Reshape change, long holdings) implements OfCopies {
         @Override
         public String refusalIn(ControlState.View now) {
-            return Holdings.digest(now.settings().spec(), now.pages().values()) == holdings ? "" : Holdings.CHANGED;
+            return OriginDuties.digest(now.settings().spec(), now.pages().values()) == holdings
+                    ? ""
+                    : OriginDuties.CHANGED;
         }
     }
 
@@ -246,7 +248,7 @@ sealed interface Command {
     record PublishCounted(Publish change, long origins) implements OfCopies {
         @Override
         public String refusalIn(ControlState.View now) {
-            return (origins & ~Keepers.bits(now.settings().spec().origins())) == 0 ? "" : Holdings.RETIRED;
+            return (origins & ~Keepers.bits(now.settings().spec().origins())) == 0 ? "" : OriginDuties.RETIRED;
         }
     }
 

@@ -170,7 +170,7 @@ public final class ControlClient implements AutoCloseable {
                     new Command.Publish(title, Optional.ofNullable(after), Optional.of(since)),
                     "&" + ControlServer.CHECKED + "=" + Keepers.bits(counted))));
         } catch (BadInput refusal) {
-            if (Holdings.RETIRED.equals(refusal.getMessage())) {
+            if (OriginDuties.RETIRED.equals(refusal.getMessage())) {
                 return OptionalLong.empty();
             }
             throw refusal;
@@ -316,9 +316,9 @@ public final class ControlClient implements AutoCloseable {
                 return noted(send(
                         new Command.Apply(spec),
                         (movedAreStopped ? "&" + ControlServer.STOPPED : "") + "&" + ControlServer.CHECKED + "="
-                                + Holdings.digest(seen.settings().spec(), seen.pages())));
+                                + OriginDuties.digest(seen.settings().spec(), seen.pages())));
             } catch (BadInput refusal) {
-                if (round == MOST_CHECKS || !Holdings.CHANGED.equals(refusal.getMessage())) {
+                if (round == MOST_CHECKS || !OriginDuties.CHANGED.equals(refusal.getMessage())) {
                     throw refusal;
                 }
             }

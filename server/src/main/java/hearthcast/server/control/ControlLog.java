@@ -41,6 +41,10 @@ record ControlLog(Replica replica, ControlState state) implements CopyMerge.Log 
             throw new BadInput("the command is over " + Replica.MAX_COMMAND_BYTES + " bytes");
         }
         Outcome outcome = Json.MAPPER.readValue(await(replica.submit(entry)), Outcome.class);
+        // Control was set back on its way. Another request's outcome is remembered, so that one cannot be tried again.
+        if (request == ControlEntry.REPEATABLE && outcome.refusal().equals(ControlState.STARTING)) {
+            throw new IOException(outcome.refusal());
+        }
         if (!outcome.refusal().isEmpty()) {
             throw new BadInput(outcome.refusal());
         }

@@ -35,7 +35,7 @@ final class ControlState implements StateMachine {
     private static final int STAMPED_IMAGE_FORMAT = 2;
 
     private static final int UNSTAMPED_IMAGE_FORMAT = 1;
-    private static final String STARTING = "control is still starting";
+    static final String STARTING = "control is still starting";
     private static final int REMEMBERED_OUTCOMES = 4_096;
 
     /** Catching up skips so many versions, so that no server which was not heard has the same one with other content. */

@@ -8,20 +8,20 @@ import java.util.Collection;
 import java.util.stream.Stream;
 
 /** Sums up which origins there are and what they must hold, so that a retirement is refused if either has changed since its check. */
-final class Holdings {
+final class OriginDuties {
     static final String CHANGED =
             "titles were published, or origins changed, while copies were checked; run this again";
 
     static final String RETIRED = "an origin has been retired since the title's copies were counted";
 
-    private Holdings() {}
+    private OriginDuties() {}
 
     static long digest(ClusterSpec spec, Collection<CatalogPage> pages) {
         long ofOrigins = spec.origins().stream()
                 .mapToLong(origin ->
                         Scatter.mix(~((long) origin.hostAndPort().hashCode() << Integer.SIZE | origin.index())))
                 .sum();
-        return ofOrigins + pages.stream().mapToLong(Holdings::digest).sum();
+        return ofOrigins + pages.stream().mapToLong(OriginDuties::digest).sum();
     }
 
     private static long digest(CatalogPage page) {
