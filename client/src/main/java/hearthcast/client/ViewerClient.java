@@ -14,6 +14,7 @@ import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.viewer.Refusal;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
@@ -50,6 +51,11 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
 
     /** By title's name and key, those pages of its last index that {@link #liveOrder} has needed. */
     private final Map<String, Map<Long, byte[]>> keptPages = new ConcurrentHashMap<>();
+
+    private record Followed(String name, int track) {}
+
+    /** What {@link #liveOrder} last listed, under the catalogue's ids. */
+    private final Map<Followed, List<Long>> lastOrders = new ConcurrentHashMap<>();
 
     private ViewerClient(Resources resources, JoinFile join, Path dataDir, @Nullable String region) throws IOException {
         resources.add(folder).add(FolderLock.take(dataDir));
@@ -126,7 +132,8 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     /**
      * The keys of all that a live track offers now, in playing order, each under the edition that has it. It follows the
      * title's programme through takeovers. Blocks to look the title up, and then for at most the deadline to fetch its index.
-     * Pages of that are kept, so a call that is refused for want of time leaves less to the next.
+     * Pages of that are kept, so a call that is refused for want of time leaves less to the next. It never passes over a segment
+     * that the publisher has yet to read: it lists a key that is refused until then, or ends before it.
      *
      * @throws RefusedException if either is refused
      * @throws IOException if the index cannot be read
@@ -145,8 +152,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         editions.forEach(edition -> given.put(edition.id(), ids.give(edition).id()));
         int listedBy = ids.give(newest).id();
         long askedNs = System.nanoTime();
-        TitleIndex index =
-                TitleIndex.fromBytes(await(newest(SegmentKey.of(listedBy, TrackLayout.INDEX_TRACK, 0), deadline)));
+        TitleIndex index = newestIndex(listedBy, askedNs, deadline);
         Map<Long, byte[]> pages = keptPages.computeIfAbsent(title.name(), _ -> new ConcurrentHashMap<>());
         pages.keySet()
                 .retainAll(
@@ -161,7 +167,16 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         };
         List<Long> order = new ArrayList<>();
         Map<Integer, Long> edges = new HashMap<>();
-        for (long key : LiveOrder.of(index, newest.id(), track, List.copyOf(given.keySet()), reader)) {
+        Followed followed = new Followed(title.name(), track);
+        List<Long> listed = LiveOrder.of(
+                index,
+                newest.id(),
+                track,
+                List.copyOf(given.keySet()),
+                reader,
+                lastOrders.getOrDefault(followed, List.of()));
+        lastOrders.put(followed, listed);
+        for (long key : listed) {
             int id = Objects.requireNonNull(given.get(SegmentKey.title(key)));
             order.add(SegmentKey.of(id, SegmentKey.track(key), SegmentKey.sequence(key)));
             edges.merge(SegmentKey.rendition(order.getLast()), order.getLast(), Math::max);
@@ -229,11 +244,32 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         return ids.fetch(from, key -> backstop.guard(host.fetchNewest(key, deadline), askedNs, deadline));
     }
 
+    /** While too few origins answer, nobody vouches that an old index is the newest. One that has ended needs nobody's word. */
+    private TitleIndex newestIndex(int edition, long askedNs, Duration deadline)
+            throws IOException, InterruptedException {
+        long first = SegmentKey.of(edition, TrackLayout.INDEX_TRACK, 0);
+        try {
+            return TitleIndex.fromBytes(await(newest(first, deadline)).content());
+        } catch (RefusedException refused) {
+            int edge = refused.reason() == Refusal.UNAVAILABLE ? await(liveEdge(SegmentKey.rendition(first))) : -1;
+            TitleIndex last = edge < 0 ? null : TitleIndex.fromBytes(fetchWithin(first + edge, askedNs, deadline));
+            if (last == null || !last.hasEnded()) {
+                throw refused;
+            }
+            return last;
+        }
+    }
+
+    private byte[] fetchWithin(long segment, long askedNs, Duration deadline) throws InterruptedException {
+        return await(ids.fetch(
+                        segment, key -> backstop.guard(host.fetch(key, deadline, true, false), askedNs, deadline)))
+                .content();
+    }
+
     private byte[] fetchPage(Piece page, int listedBy, long askedNs, Duration deadline)
             throws IOException, InterruptedException {
         onPublished(page.key(listedBy) + Pages.FOLLOWED_BY);
-        byte[] content = await(ids.fetch(
-                page.key(listedBy), key -> backstop.guard(host.fetch(key, deadline, true, false), askedNs, deadline)));
+        byte[] content = fetchWithin(page.key(listedBy), askedNs, deadline);
         if (!page.matches(content)) {
             throw new IOException(
                     "page " + SegmentKey.format(page.key(listedBy)) + " is not the one that the index named");
@@ -241,9 +277,9 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         return content;
     }
 
-    private static byte[] await(CompletableFuture<Fetched> request) throws InterruptedException {
+    private static <T> T await(CompletableFuture<T> request) throws InterruptedException {
         try {
-            return request.get().content();
+            return request.get();
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
         }

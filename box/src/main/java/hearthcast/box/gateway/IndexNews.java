@@ -30,6 +30,9 @@ final class IndexNews {
      */
     private static final long LONGEST_HIDDEN_NS = Duration.ofMinutes(10).toNanos();
 
+    /** With every origin gone, most reloads then get their old playlist without waiting for a fetch to fail. */
+    private static final Duration UNVOUCHED_REST = Duration.ofSeconds(5);
+
     private record Arrival(Fetched fetched, long atNs, boolean isCertain) {}
 
     private final int id;
@@ -54,6 +57,9 @@ final class IndexNews {
     private volatile boolean isHidden;
     private volatile long edgeNs;
 
+    /** When an index that nobody vouches for may next be tried. */
+    private long unvouchedNs;
+
     /** When the home was last told that there is nothing newer, or else the latest time at which the last one was published. */
     private volatile long vouchedNs;
 
@@ -69,6 +75,7 @@ final class IndexNews {
         this.indexes = indexes;
         this.clockNs = clockNs;
         edgeNs = clockNs.getAsLong();
+        unvouchedNs = edgeNs;
     }
 
     /** That of the last one read, or -1. */
@@ -218,9 +225,26 @@ final class IndexNews {
             if (edge > newest()) {
                 edgeNs = newestSinceNs(SegmentKey.of(id, track, edge));
             }
+            if (isHidden && edge > newest()) {
+                fetchUnvouched(SegmentKey.of(id, track, edge), patience);
+            }
             return (isHidden && edge <= newest()) || refused.reason() == Refusal.NOT_PUBLISHED
                     ? null
                     : Unavailable.of(refused);
+        }
+    }
+
+    /** The newest that shards name is better than an older one, though with so few origins in reach none can call it the last. */
+    private void fetchUnvouched(long segment, Patience patience) throws Unavailable, InterruptedException {
+        if (clockNs.getAsLong() - unvouchedNs < 0) {
+            return;
+        }
+        try {
+            Fetched fetched = Segments.await(fetcher.fetch(segment, patience.atMost(Indexes.DEADLINE), true, false));
+            arrivedNs = clockNs.getAsLong();
+            unread.put(SegmentKey.sequence(segment), new Arrival(fetched, arrivedNs, false));
+        } catch (RefusedException _) {
+            unvouchedNs = clockNs.getAsLong() + UNVOUCHED_REST.toNanos();
         }
     }
 

@@ -51,7 +51,7 @@ final class Reloaders {
     }
 
     /**
-     * @param start the one that it joined under, or empty if it may as well get the newest
+     * @param start the one that it joined under
      * @param isRedirected whether its next request names the id only for that reason
      */
     private record Visit(long programme, String start, Habit habit, boolean isRedirected, long awayNs, long untilNs) {
@@ -77,7 +77,7 @@ final class Reloaders {
                     row.key(),
                     new Visit(
                             row.programme(),
-                            Target.FIRST_START,
+                            row.start(),
                             row.habit(),
                             false,
                             row.awayNs(),
@@ -99,7 +99,7 @@ final class Reloaders {
         Set<ReloadersFile.Row> rows = new HashSet<>();
         visits.forEach((key, visit) -> {
             if (visit.habit != Habit.UNKNOWN) {
-                rows.add(new ReloadersFile.Row(key, visit.programme, visit.habit, visit.awayNs));
+                rows.add(new ReloadersFile.Row(key, visit.programme, visit.start, visit.habit, visit.awayNs));
             }
         });
         boolean isDue = !rows.isEmpty() && clockNs.getAsLong() - savedNs > ReloadersFile.RENEWAL.toNanos();
@@ -162,9 +162,7 @@ final class Reloaders {
             String earlier = last != null && last.programme == title.programme() && !isFreshStart(request, last)
                     ? last.start
                     : start;
-            // An MPD's times stay as they are, so only players that cannot bear a growing past need to be kept from it.
-            boolean isFree = document != null && document.isXml() && request.player() != Player.DESKTOP;
-            String joined = isFree ? "" : earlier.isEmpty() ? Target.FIRST_START : earlier;
+            String joined = earlier.isEmpty() ? Target.FIRST_START : earlier;
             visits.putLast(
                     key,
                     new Visit(title.programme(), joined, habit, isRedirected, awayNs, clockNs.getAsLong() + awayNs));

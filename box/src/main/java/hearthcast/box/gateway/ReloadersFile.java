@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Keeps what {@link Reloaders} knows through a restart. No request waits for the disk, or fails with it. Thread-safe. */
 final class ReloadersFile {
@@ -27,7 +29,7 @@ final class ReloadersFile {
     /** Allows for a restart. No player waits through a longer outage. */
     private static final Duration OLDEST = RENEWAL.plusMinutes(2);
 
-    record Row(Reloaders.Key key, long programme, Reloaders.Habit habit, long awayNs) {}
+    record Row(Reloaders.Key key, long programme, String start, Reloaders.Habit habit, long awayNs) {}
 
     private final Path file;
     private final AtomicReference<@Nullable List<Row>> unwritten = new AtomicReference<>();
@@ -44,12 +46,20 @@ final class ReloadersFile {
                                             .abs()
                                             .compareTo(OLDEST)
                                     < 0
-                    ? List.of(Json.MAPPER.readValue(Files.readAllBytes(file), Row[].class))
+                    ? rows(Json.MAPPER.readValue(Files.readAllBytes(file), ObjectNode[].class))
                     : List.of();
         } catch (IOException | RuntimeException e) {
             LOG.warn("{} cannot be read, so live players count as new: {}", file, e.toString());
             return List.of();
         }
+    }
+
+    /** 0.7.0 kept no start. */
+    private static List<Row> rows(ObjectNode[] stored) {
+        return Stream.of(stored)
+                .map(row -> Json.MAPPER.convertValue(
+                        row.has("start") ? row : row.put("start", Target.FIRST_START), Row.class))
+                .toList();
     }
 
     void writeSoon(List<Row> rows) {

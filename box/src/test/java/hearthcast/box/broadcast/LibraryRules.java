@@ -20,10 +20,11 @@ final class LibraryRules {
     private final Staging stage;
     private final Excuses excuses;
 
-    /** Both by track. */
+    /** All three by track. */
     private final Map<Integer, Long> lastKeys = new HashMap<>();
 
     private final Map<Integer, List<Shot>> played = new HashMap<>();
+    private final Map<Integer, List<Long>> lastOrders = new HashMap<>();
     private long programme;
     private Long lastIndex;
 
@@ -47,17 +48,24 @@ final class LibraryRules {
         if (programme != stage.control().programme()) {
             programme = stage.control().programme();
             lastKeys.clear();
+            lastOrders.clear();
             played.clear();
         }
         orders().forEach((track, order) -> {
-            requireOrder("library-out-of-order", named(order));
-            Long last = lastKeys.put(track, order.getLast());
+            requireOrder(
+                    "library-out-of-order",
+                    named(order.stream().filter(key -> !isRefused(key)).toList()));
+            Long last = lastKeys.get(track);
             int from = last == null || !order.contains(last) ? order.size() - 1 : order.indexOf(last) + 1;
+            List<Long> fetched =
+                    order.stream().skip(from).takeWhile(key -> !isRefused(key)).toList();
+            fetched.forEach(key -> lastKeys.put(track, key));
+            lastOrders.put(track, order);
             List<Shot> own = played.computeIfAbsent(track, _ -> new ArrayList<>());
             if (last != null && !order.contains(last)) {
                 own.clear(); // It goes on at the newest, and knows that it has skipped.
             }
-            own.addAll(named(order.subList(from, order.size())));
+            own.addAll(named(fetched));
             requireOrder("library-follower-out-of-order", own);
         });
     }
@@ -102,13 +110,23 @@ final class LibraryRules {
                                 title.id(),
                                 track,
                                 editions,
-                                page -> stage.origins().confirmed.get(page.key(title.id()))));
+                                page -> stage.origins().confirmed.get(page.key(title.id())),
+                                lastOrders.getOrDefault(track, List.of())));
             } catch (IOException | InterruptedException e) {
                 stage.breach("library-fails", e.toString());
             }
         }
         orders.values().removeIf(List::isEmpty);
         return orders;
+    }
+
+    /** A key may be listed before its segment is stored only while a playlist says that it has promised some. The follower waits. */
+    private boolean isRefused(long key) {
+        return !stage.origins().confirmed.containsKey(key)
+                && !stage.origins()
+                        .lastIndex(stage.control().current().id())
+                        .promising()
+                        .isEmpty();
     }
 
     private String contentOf(long key) {

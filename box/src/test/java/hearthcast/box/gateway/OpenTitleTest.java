@@ -78,6 +78,21 @@ class OpenTitleTest {
     }
 
     @Test
+    void theNewestIndexThatShardsNameIsFetchedThoughTooFewKeepersVouchForIt() throws Exception {
+        cluster.list(channel(1));
+        OpenTitle open = new OpenTitle(channel(1), cluster, indexes(), segments, Map.of(), () -> nowNs);
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        reload(open);
+        cluster.stored.put(
+                SegmentKey.of(0, 0, 4),
+                new TitleIndex("live.m3u8", Map.of(), Map.of(), List.of(), true, 0, Map.of()).toBytes());
+        cluster.areKeepersOutOfReach = true;
+        nowNs += Duration.ofSeconds(8).toNanos();
+
+        assertThat(reload(open).index().hasEnded()).isTrue();
+    }
+
+    @Test
     void aHiddenChannelsOldPlaylistIsRefusedAfterTenMinutesWithoutWordThatItIsTheNewest() throws Exception {
         OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
         cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);

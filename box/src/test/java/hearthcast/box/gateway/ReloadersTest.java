@@ -84,6 +84,32 @@ class ReloadersTest {
         assertThat(recalled("tv")).as("had it gone on watching").isEqualTo("1");
     }
 
+    @Test
+    void anMpdsPlayerKeepsTheStartThatItJoinedUnderThroughALeapAndARestart(@TempDir Path dir) {
+        Found mpd = new Found.Text(Document.of("<MPD type=\"dynamic\"></MPD>"), "");
+        reloaders = new Reloaders(dir.resolve("players.json"), () -> nowNs);
+        reloaders.onFound(from("tv"), programme(1), "7", mpd);
+        reloaders.onFound(from("tv"), programme(1), "8", mpd);
+        assertThat(reloaders.recall(from("tv"), programme(1)).target().start()).isEqualTo("7");
+        reloaders.close();
+
+        reloaders = new Reloaders(dir.resolve("players.json"), () -> nowNs);
+        assertThat(reloaders.recall(from("tv"), programme(1)).target().start()).isEqualTo("7");
+    }
+
+    @Test
+    void aFileWithoutStartsStillHasItsProgrammes(@TempDir Path dir) throws Exception {
+        Path file = dir.resolve("players.json");
+        reloaders = new Reloaders(file, () -> nowNs);
+        reloaders.onFound(from("tv"), programme(1), "7", RUNNING);
+        reloaders.close();
+        assertThat(Files.readString(file)).contains("\"start\":\"7\",");
+        Files.writeString(file, Files.readString(file).replace("\"start\":\"7\",", ""));
+
+        reloaders = new Reloaders(file, () -> nowNs);
+        assertThat(recalled("tv")).isEqualTo("1");
+    }
+
     private String recalled(String address) {
         return reloaders.recall(from(address), programme(2)).target().programme();
     }

@@ -6,10 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import hearthcast.client.index.LiveOrder;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Title;
 import hearthcast.origin.source.SourceAccess;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.live.LiveEnv;
@@ -19,10 +17,12 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the viewer library lists of a live track that several editions have written. */
@@ -104,6 +104,29 @@ class LiveOrderTest extends EventStage {
         assertThat(cluster.stored.get(SegmentKey.onTrack(order().getLast(), FIRST_MEDIA_TRACK + 1)))
                 .asString(UTF_8)
                 .isEqualTo("b 300 24");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAdThatIsAiredAgainIsListedEachTime(boolean isTakenOver) throws Exception {
+        List<String> names = List.of("ad", "one", "ad", "two", "ad", "three");
+        StringBuilder playlist = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:EVENT\n");
+        for (String name : Set.copyOf(names)) {
+            encoder.write(name + ".ts", "video " + name);
+        }
+        for (String name : names) {
+            encoder.write(
+                    "v.m3u8", playlist.append("#EXTINF:2,\n" + name + ".ts\n").toString());
+            if (running.isEmpty() || (isTakenOver && name.equals("two"))) {
+                running.clear();
+                start(encoder, "v.m3u8", false);
+            }
+            pass(4_000);
+        }
+
+        assertThat(order()).doesNotHaveDuplicates();
+        assertThat(played())
+                .isEqualTo(names.stream().map(name -> "video " + name).toList());
     }
 
     @Test
@@ -205,7 +228,8 @@ class LiveOrderTest extends EventStage {
     }
 
     private void sendAgainInANewEdition(String manifests, int lost) throws IOException {
-        LiveChannel channel = start(encoder, manifests, false);
+        startOnTheStagesClock(manifests);
+        LiveChannel channel = running.getLast();
         encodeFrom(0, 6);
         cluster.stored.remove(SegmentKey.of(0, FIRST_MEDIA_TRACK, lost));
         cluster.crashedUnder = 0;
@@ -252,10 +276,7 @@ class LiveOrderTest extends EventStage {
     }
 
     private List<Long> order() throws Exception {
-        List<Integer> editions =
-                cluster.editionsOf("tv").stream().map(Title::id).toList();
-        int id = cluster.current("tv").id();
-        return LiveOrder.of(newestIndex(), id, FIRST_MEDIA_TRACK, editions, page -> cluster.stored.get(page.key(id)));
+        return cluster.liveOrder("tv", List.of());
     }
 
     private List<String> played() throws Exception {

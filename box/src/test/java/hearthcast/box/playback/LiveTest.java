@@ -263,7 +263,8 @@ class LiveTest {
             encode("slate", segment);
         }
 
-        assertThat(playlist().replace("#EXTINF:2,\n", "")).endsWith("2.ts\n3.ts\n#EXT-X-DISCONTINUITY\n0.ts\n1.ts\n");
+        assertThat(playlist().replace("#EXTINF:2,\n", ""))
+                .endsWith("2.ts\n3.ts\n#EXT-X-DISCONTINUITY\n0.ts?hearthcast-version=1\n1.ts?hearthcast-version=1\n");
         assertThat(track(TrackLayout.FIRST_MEDIA_TRACK))
                 .containsExactly("slate0", "slate1", "slate2", "slate3", "slate0", "slate1");
     }

@@ -1,6 +1,7 @@
 package hearthcast.box.playback;
 
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.index.TrackLayout;
@@ -53,6 +54,33 @@ class LongPastTest extends ChannelStage {
         assertThat(cluster.get("tv/s40.ts").statusCode()).isEqualTo(503);
         grow(5);
         assertThat(cluster.text("tv/s40.ts")).endsWith("s40.ts");
+    }
+
+    @Test
+    void theLibraryListsItUnderTheKeyThatItWillGet() throws Exception {
+        beginToRead();
+        List<Long> promised = cluster.liveOrder("tv", List.of());
+        grow(5);
+
+        assertThat(promised).hasSize(100);
+        for (int n = 0; n < promised.size(); n++) {
+            assertThat(new String(cluster.stored.get(promised.get(n)), UTF_8)).endsWith("s" + n + ".ts");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andLeavesNoPlaceOutWhileASuccessorReadsOn(boolean standby) throws Exception {
+        beginToRead();
+        replacePublisher(standby);
+        for (int turn = 0; turn < 80; turn++) {
+            made += turn % 10 == 0 ? 1 : 0;
+            pass(2 * STEP_MS);
+            assertThat(cluster.liveOrder("tv", List.of()))
+                    .hasSizeBetween(100, made)
+                    .doesNotHaveDuplicates();
+        }
+        assertThat(cluster.liveOrder("tv", List.of())).hasSize(made).allMatch(cluster.stored::containsKey);
     }
 
     @ParameterizedTest

@@ -1,6 +1,7 @@
 package hearthcast.box.playback;
 
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.origin.source.Cdn;
@@ -125,6 +126,32 @@ class MissedPastTest extends ChannelStage {
         grow(12);
 
         assertThat(played()).isEqualTo(IntStream.range(0, made).boxed().toList());
+    }
+
+    @Test
+    void anApplicationWaitsForThatUnlessItHasJustTunedIn() throws Exception {
+        publisher(false);
+        grow(5);
+        List<Long> order = cluster.liveOrder("tv", List.of());
+        status = number -> number >= 200 && number < 260 ? 503 : 200;
+        made = 425;
+        nowMs += 320L * SEGMENT_MS;
+        pass(10_000);
+
+        assertThat(numbers(cluster.liveOrder("tv", order)))
+                .isEqualTo(IntStream.range(0, 105).boxed().toList());
+        assertThat(numbers(cluster.liveOrder("tv", List.of()))).endsWith(424).allMatch(number -> number > 260);
+        status = _ -> 200;
+        grow(12);
+        assertThat(numbers(cluster.liveOrder("tv", order)))
+                .isEqualTo(IntStream.range(0, made).boxed().toList());
+    }
+
+    private List<Integer> numbers(List<Long> keys) {
+        return keys.stream()
+                .map(key -> Integer.valueOf(
+                        new String(cluster.stored.get(key), UTF_8).replaceAll("(?s).*?([0-9]+)\\.m4s$", "$1")))
+                .toList();
     }
 
     /** The numbers that a new player gets, each of which has to lie at its time. */

@@ -18,10 +18,15 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segments that a live index offers on a track, as they are played. Its head has their keys. What a file gained, or what was sent
- * again, may lie on the asset track, where only its file or manifest gives it a place. Pages are read only if files lie there.
+ * again, may lie on the asset track, where only its file or manifest gives it a place. Pages are read only if files lie there, or
+ * some are still to come.
+ *
+ * <p>No list crosses a hole that may yet be filled. A playlist's promised segments have their keys reserved, and are listed. An
+ * MPD reserves none, so the list keeps to one side of such a hole.
  */
 public final class LiveOrder {
     /** A live MPD's segment, by its period, track and time. */
@@ -35,6 +40,9 @@ public final class LiveOrder {
         byte[] read(Piece page) throws IOException, InterruptedException;
     }
 
+    /** A playlist's segment. Unless it is a gap, one without pieces has yet to be read. */
+    private record Entry(List<Piece> pieces, boolean isGap) {}
+
     private final int listedBy;
     private final int track;
 
@@ -45,10 +53,20 @@ public final class LiveOrder {
     private final Map<Long, List<Piece>> places = new HashMap<>();
 
     private final Set<Long> placedAssets = new HashSet<>();
+    private final Set<Piece> promised = new HashSet<>();
+
+    /** The keys before which an MPD may yet gain segments. */
+    private final Set<Long> afterHoles = new HashSet<>();
 
     private LiveOrder(int listedBy, int track) {
         this.listedBy = listedBy;
         this.track = track;
+    }
+
+    /** For an application that has just tuned in. */
+    public static List<Long> of(TitleIndex index, int listedBy, int track, List<Integer> editions, PageReader pages)
+            throws IOException, InterruptedException {
+        return of(index, listedBy, track, editions, pages, List.of());
     }
 
     /**
@@ -56,31 +74,52 @@ public final class LiveOrder {
      *
      * @param listedBy the edition whose index this is
      * @param editions those that can be fetched from, in the order of their publication
+     * @param before what the application was given last time. It is kept from passing a hole that follows any of it.
      */
-    public static List<Long> of(TitleIndex index, int listedBy, int track, List<Integer> editions, PageReader pages)
+    public static List<Long> of(
+            TitleIndex index, int listedBy, int track, List<Integer> editions, PageReader pages, List<Long> before)
             throws IOException, InterruptedException {
         List<Long> numbered = numbered(index, listedBy, track, editions);
-        if (index.files().values().stream().flatMap(List::stream).noneMatch(LiveOrder::isAsset)
+        if (!index.owesPast()
+                && index.files().values().stream().flatMap(List::stream).noneMatch(LiveOrder::isAsset)
                 && index.pages().files().stream().noneMatch(page -> isOn(page, TrackLayout.ASSET_TRACK))) {
             return numbered;
         }
         LiveOrder order = new LiveOrder(listedBy, track);
         order.placeAll(index, pages);
+        Set<Long> used = new HashSet<>(numbered);
         List<Piece> played = new ArrayList<>();
         for (long key : numbered) {
             for (Piece piece : order.places.getOrDefault(key, List.of())) {
                 dropRests(played, -piece.offset());
-                played.add(piece);
+                if (!order.promised.contains(piece) || !used.contains(piece.key(listedBy))) {
+                    played.add(piece);
+                }
             }
         }
         if (!index.hasEnded()) {
             // They may yet lead the next segment.
             dropRests(played, Integer.MAX_VALUE);
         }
-        return played.stream()
+        List<Long> keys = played.stream()
                 .map(piece -> piece.key(listedBy))
                 .filter(key -> editions.contains(SegmentKey.title(key)))
                 .toList();
+        return order.stretchOf(keys, new HashSet<>(before));
+    }
+
+    /** Between holes, the first stretch that has some of what was given, or else the newest. */
+    private List<Long> stretchOf(List<Long> keys, Set<Long> given) {
+        int from = 0;
+        for (int at = 0; at < keys.size(); at++) {
+            if (afterHoles.contains(keys.get(at))) {
+                if (!Collections.disjoint(given, keys.subList(from, at))) {
+                    return keys.subList(from, at);
+                }
+                from = at;
+            }
+        }
+        return keys.subList(from, keys.size());
     }
 
     private static List<Long> numbered(TitleIndex index, int listedBy, int track, List<Integer> editions) {
@@ -136,9 +175,21 @@ public final class LiveOrder {
         }
         Map<String, Piece> texts = new HashMap<>();
         index.pages().texts().forEach(page -> texts.put(page.id(), page.piece()));
+        boolean isInPlaylist = false;
         for (var manifest : index.playlists().entrySet()) {
+            String path = manifest.getKey();
             String text = filled(manifest.getValue(), texts, pages);
-            place(TitleIndex.isMpd(text) ? timedIn(text) : listedIn(manifest.getKey(), text));
+            if (TitleIndex.isMpd(text)) {
+                place(timedIn(text));
+                findHoles(path, text, index.notes().get(TitleIndex.OWED_NOTE + path));
+            } else {
+                List<Piece> row = listedIn(path, text, index.notes().containsKey(TitleIndex.PROMISE_NOTE + path));
+                isInPlaylist |= row.stream().anyMatch(piece -> piece.track() == track);
+                place(row);
+            }
+        }
+        if (isInPlaylist) {
+            afterHoles.clear(); // It lists what the MPD owes.
         }
         // Files stay for a while after they have left their playlist. What comes before a first segment there may be a
         // map.
@@ -151,17 +202,24 @@ public final class LiveOrder {
         }
     }
 
+    private void findHoles(String path, String mpd, @Nullable String owed) throws IOException {
+        for (String uri :
+                owed == null ? List.<String>of() : OwedTime.parse(owed).holesIn(mpd, track)) {
+            piecesOf(path, uri, 0, 1).forEach(first -> afterHoles.add(first.key(listedBy)));
+        }
+    }
+
     private void add(String name, List<Piece> pieces) {
         pieces.forEach(
                 piece -> files.computeIfAbsent(name, _ -> new TreeMap<>()).put(Math.max(0, piece.offset()), piece));
     }
 
-    /** Of pieces in playing order, puts each on the asset track after the one before it, or else before the first on the track. */
+    /** Of pieces in playing order, puts each that is promised or on the asset track after the one before it, or else before the first on the track. */
     private void place(List<Piece> row) {
         List<Piece> place = null;
         List<Piece> leading = new ArrayList<>();
         for (Piece piece : row) {
-            if (piece.track() == track) {
+            if (piece.track() == track && !promised.contains(piece)) {
                 place = places.computeIfAbsent(piece.key(listedBy), _ -> new ArrayList<>(List.of(piece)));
                 place.addAll(0, leading.stream().filter(this::takeAsset).toList());
                 leading.clear();
@@ -174,15 +232,34 @@ public final class LiveOrder {
     }
 
     private boolean takeAsset(Piece piece) {
-        return isAsset(piece) && placedAssets.add(piece.key(listedBy));
+        return (isAsset(piece) || promised.contains(piece)) && placedAssets.add(piece.key(listedBy));
     }
 
-    private List<Piece> listedIn(String path, String playlist) {
-        URI base = URI.create("/" + Uris.encodePath(path));
-        List<Piece> row = new ArrayList<>();
+    /** A promised segment's sequence number is counted back from the next that is on the track. */
+    private List<Piece> listedIn(String path, String playlist, boolean hasPromises) {
+        List<Piece> backwards = new ArrayList<>();
+        int sequence = -1;
+        for (Entry entry : entries(path, playlist).reversed()) {
+            List<Piece> pieces = entry.pieces;
+            sequence = !pieces.isEmpty() && pieces.getFirst().track() == track
+                    ? pieces.getFirst().sequence()
+                    : sequence - 1;
+            backwards.addAll(pieces.reversed());
+            if (hasPromises && pieces.isEmpty() && !entry.isGap && sequence >= 0) {
+                backwards.add(new Piece(0, 0, track, sequence));
+                promised.add(backwards.getLast());
+            }
+        }
+        return backwards.reversed();
+    }
+
+    private List<Entry> entries(String path, String playlist) {
+        List<Entry> entries = new ArrayList<>();
         String range = null;
+        boolean isGap = false;
         long end = 0;
         for (PlaylistLine line : PlaylistLine.split(playlist)) {
+            isGap |= line.tag().equals("EXT-X-GAP");
             if (line.tag().equals("EXT-X-BYTERANGE")) {
                 range = line.value();
             } else if (line.isUri()) {
@@ -190,15 +267,17 @@ public final class LiveOrder {
                         ? 0
                         : range.contains("@") ? PlaylistLine.wholeNumber(range.substring(range.indexOf('@') + 1)) : end;
                 end = range == null ? Long.MAX_VALUE : from + PlaylistLine.wholeNumber(range);
+                entries.add(new Entry(piecesOf(path, line.text().strip(), from, end), isGap));
                 range = null;
-                String uri = line.text().strip();
-                NavigableMap<Long, Piece> file = Uris.isPlainRelative(uri) ? files.get(nameOf(base, uri)) : null;
-                if (file != null && from < end) {
-                    row.addAll(file.subMap(from, end).values());
-                }
+                isGap = false;
             }
         }
-        return row;
+        return entries;
+    }
+
+    private List<Piece> piecesOf(String manifest, String uri, long from, long end) {
+        NavigableMap<Long, Piece> file = Uris.isPlainRelative(uri) ? files.get(nameOf(manifest, uri)) : null;
+        return file != null && from < end ? List.copyOf(file.subMap(from, end).values()) : List.of();
     }
 
     /** Periods that have left it come first. The others' ids need not count up. */
@@ -216,7 +295,8 @@ public final class LiveOrder {
                 .toList();
     }
 
-    private static String nameOf(URI playlist, String uri) {
+    private static String nameOf(String manifest, String uri) {
+        URI playlist = URI.create("/" + Uris.encodePath(manifest));
         String relative = "./" + Uris.encodePath(Uris.decode(Uris.path(uri)));
         String path = Uris.decode(playlist.resolve(relative).toString()).substring(1);
         Matcher version = VERSION.matcher(uri);

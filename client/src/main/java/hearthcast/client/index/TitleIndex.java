@@ -48,6 +48,10 @@ public record TitleIndex(
         Pages pages) {
     /** Before a playlist's path, the subject of the note that it is {@link #promising}. */
     public static final String PROMISE_NOTE = "promises ";
+
+    /** Before an MPD's path: the two ends of the stretch of its timeline that has yet to be read. The first is -1 after a late start. */
+    public static final String OWED_NOTE = "owed ";
+
     /** Before a media playlist's path: its last segment came with an end that is being held back. */
     public static final String ENDING_NOTE = "ending ";
 
@@ -162,6 +166,11 @@ public record TitleIndex(
         return playlists.keySet().stream()
                 .filter(path -> notes.containsKey(PROMISE_NOTE + path))
                 .toList();
+    }
+
+    /** Whether its publisher had yet to read some of what its encoder lists behind the edge. */
+    public boolean owesPast() {
+        return !promising().isEmpty() || notes.keySet().stream().anyMatch(note -> note.startsWith(OWED_NOTE));
     }
 
     /** Whether a gateway serves the same published files from both. For titles on demand. */

@@ -95,7 +95,7 @@ final class Reunion {
     Outcome poll(LiveTitle live, int edition, Pager.Paged present, long nowMs) throws IOException {
         Prologue awaited = Prologue.of(present.recent());
         // What its own encoder lists may be all that is needed.
-        Sighting seen = awaited == null || LiveFiles.owesPast(present.recent()) ? null : sight(awaited, nowMs);
+        Sighting seen = awaited == null || present.recent().owesPast() ? null : sight(awaited, nowMs);
         return seen == null ? null : settle(live, edition, present.whole(), seen);
     }
 

@@ -224,7 +224,7 @@ final class PlayersMpd {
         Mpd published = published(text);
         Predicate<Address> isLate = lateBy(notes.get(TitleIndex.SEQUEL_NOTE + path));
         start = notes.getOrDefault(TitleIndex.START_NOTE + path, "");
-        String[] ends = notes.getOrDefault(LiveTitle.OWED_NOTE + path, "").split(" ", -1);
+        String[] ends = notes.getOrDefault(TitleIndex.OWED_NOTE + path, "").split(" ", -1);
         String began = notes.get(LATE_NOTE);
         owed = ends.length == 2
                 ? new Owed(Long.parseLong(ends[0]), Long.parseLong(ends[1]))
@@ -314,7 +314,8 @@ final class PlayersMpd {
         }
         periods.forEach(period -> period.keep(depthMs + 2L * segmentMs()));
         title.notes.compute(
-                LiveTitle.OWED_NOTE + path, (_, _) -> owed == null || ended ? null : owed.afterMs + " " + owed.untilMs);
+                TitleIndex.OWED_NOTE + path,
+                (_, _) -> owed == null || ended ? null : owed.afterMs + " " + owed.untilMs);
         // Low latency is for a gateway to offer, and a time that was right when it was written is wrong when it
         // arrives.
         Xml.remove(root, "BaseURL", "ServiceDescription");

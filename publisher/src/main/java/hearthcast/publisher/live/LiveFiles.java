@@ -43,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A segment's identity is its hash, not its name: a restarted encoder writes new pictures under old names. A name
  * that comes back with other bytes gets a new version, which its URI carries, so both can be in the window at once.
- * So does one whose earlier bytes have been forgotten, since a paused player may still ask for them.
+ * So does one whose earlier bytes have been forgotten, since a paused player may still ask for them, and
+ * one that is aired again, since each airing has its own place.
  */
 public final class LiveFiles {
 
@@ -162,6 +163,11 @@ public final class LiveFiles {
             return content.length == size() && begins(content);
         }
 
+        /** A name has one piece for each byte, and a place on a track is known only by its piece. */
+        private boolean mayGiveWayTo(Placed other) {
+            return equals(other) || first().track() < TrackLayout.FIRST_MEDIA_TRACK;
+        }
+
         /** A name may have thousands of contents, so the checksum of the {@code whole} comes before any hash. */
         private boolean mayBe(Piece whole, byte[] content) {
             boolean isOnePiece = pieces.size() == 1 && leadBytes() == 0 && first().checksum() != Piece.UNCHECKED;
@@ -225,7 +231,7 @@ public final class LiveFiles {
     /** Takes on the files of another publisher's index, which stay for {@code playlistMs} unless they are listed. */
     public synchronized void adopt(TitleIndex index, long playlistMs) {
         Optional.ofNullable(index.notes().get(SPENT_NOTE)).ifPresent(spent::adopt);
-        knowsStock = !owesPast(index);
+        knowsStock = !index.owesPast();
         Map<Long, Placed> bySegment = new HashMap<>();
         Set<Piece> firsts = firstPieces(index);
         index.files().forEach((name, pieces) -> {
@@ -251,12 +257,6 @@ public final class LiveFiles {
                 ofName.put(offset, placed);
             }
         });
-    }
-
-    /** Whether its publisher had yet to read some of what its encoder lists behind the edge. */
-    public static boolean owesPast(TitleIndex index) {
-        return !index.promising().isEmpty()
-                || index.notes().keySet().stream().anyMatch(note -> note.startsWith(LiveTitle.OWED_NOTE));
     }
 
     /** Moved to offset 0, those with which a name or a playlist's range begins. On the asset track they look like a file's rest. */
@@ -579,7 +579,7 @@ public final class LiveFiles {
             return known;
         }
         boolean keepsName = isPromised && find(reference.path(), reference.offset()) == null;
-        return register(reference, keepsName ? 0 : versionFor(reference, content), placed, content);
+        return register(reference, keepsName ? 0 : versionFor(reference, placed, content), placed, content);
     }
 
     /** Players have been promised a content under this name, so any other needs a version. */
@@ -842,7 +842,7 @@ public final class LiveFiles {
     }
 
     private Placed register(Reference reference, Placed placed, byte[] content) {
-        return register(reference, versionFor(reference, content), placed, content);
+        return register(reference, versionFor(reference, placed, content), placed, content);
     }
 
     private Placed register(Reference reference, int version, Placed placed, byte[] content) {
@@ -855,7 +855,7 @@ public final class LiveFiles {
     }
 
     /** The newest that is at hand, if these bytes fit into it. Later ones may be stowed or forgotten, and only {@link #spent} has those. */
-    private int versionFor(Reference reference, byte[] content) {
+    private int versionFor(Reference reference, Placed placed, byte[] content) {
         String path = reference.path();
         int version = newestVersions.getOrDefault(path, 0);
         String name = versioned(path, version);
@@ -868,7 +868,8 @@ public final class LiveFiles {
         boolean fits = reference.offset() >= stowedUntil.getOrDefault(name, 0L)
                 && (!overlaps
                         || (nearest.getKey() == reference.offset()
-                                && nearest.getValue().is(content)));
+                                && nearest.getValue().is(content)
+                                && nearest.getValue().mayGiveWayTo(placed)));
         return fits ? version : Math.max(version + 1, spent.freeVersion(path));
     }
 

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * each ladder keeps the difference between its sequence numbers and the encoder's, and a rung that starts takes it up.
  */
 public final class LiveTitle {
-    /** Before an MPD's path: the stretch of its timeline that has yet to be read. */
-    public static final String OWED_NOTE = "owed ";
-
     /** How many segments its publisher stayed behind, since files grew after they were listed. */
     private static final String BEHIND_NOTE = "behind";
 

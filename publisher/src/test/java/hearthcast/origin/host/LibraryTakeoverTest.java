@@ -13,6 +13,7 @@ import hearthcast.client.directory.Played;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.viewer.Refusal;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.upload.ClusterDestination;
@@ -123,6 +124,32 @@ class LibraryTakeoverTest {
                     .join()
                     .content();
             assertThat(TitleIndex.fromBytes(index).pages().texts()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void aFinishedRecordingIsListedThoughOneOriginOfTwoIsDead() throws Exception {
+        Files.createDirectory(folder.resolve("tv"));
+        append("#EXTM3U\n#EXT-X-TARGETDURATION:1\n");
+        encode(0, 4);
+        try (TwoOrigins cluster = new TwoOrigins(folder);
+                ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control);
+                ViewerClient app = connect(cluster, "app")) {
+            LiveChannel channel = publisher(destination);
+            Title title = find(app, channel);
+            append("#EXT-X-ENDLIST\n");
+            eventually("it has ended", () -> channel.poll(nowMs += 1_000) == LiveChannel.State.ENDED);
+            cluster.stop(1);
+            eventually(
+                    "nobody vouches for its edge",
+                    () -> app.fetchNewest(SegmentKey.of(title.id(), INDEX_TRACK, 0), DEADLINE)
+                            .handle((_, failure) -> failure != null
+                                    && (failure instanceof CompletionException ? failure.getCause() : failure)
+                                            instanceof RefusedException refused
+                                    && refused.reason() == Refusal.UNAVAILABLE)
+                            .join());
+
+            assertThat(order(app, title, channel, 4)).hasSize(4);
         }
     }
 
