@@ -2,6 +2,7 @@ package hearthcast.box.playback;
 
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever publishers come later, and whatever origins lack, a recording keeps all that can still be had of it. */
 class KeptRecordingTest extends ChannelStage {
@@ -309,6 +311,55 @@ class KeptRecordingTest extends ChannelStage {
         }
 
         assertThat(contents()).containsSubsequence(all);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an index awaits one edition, and a whole past comes first",
+            withExceptions = AssertionError.class)
+    void andThoseBeforeALeapWhileAWholePastIsAwaited() throws Exception {
+        air(6);
+        running.clear();
+        hideAllBut(Set.of(), false);
+        encoder = spare;
+        air(6);
+        Set<Long> copied = Set.copyOf(cluster.stored.keySet());
+        for (int segment = 6; segment < 10; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        running.clear();
+        cluster.isOutOfSight =
+                key -> SegmentKey.title(key) == 0 || (SegmentKey.title(key) == 1 && !copied.contains(key));
+        encoder = new ScriptedEncoder(folder.resolve("c"), "c");
+        encoder.ladder(HIGH, LOW);
+        encoder.window = 1000;
+        encoder.isEvent = true;
+        air(4);
+
+        cluster.isOutOfSight = null;
+        for (int segment = 4; segment < 20; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+
+        assertThat(contents()).containsAll(made("a", 0, 6)).containsAll(made("b", 0, 10));
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a past that is joined is salvaged", withExceptions = AssertionError.class)
+    void aPageThatIsLostAfterTheEndCostsOnlyItsOwnSegments() throws Exception {
+        ScopedValue.where(PageSizes.BOUND, SMALL).call(() -> {
+            air(60);
+            encoder.end(HIGH, LOW);
+            pass(10_000);
+            running.clear();
+            cluster.stored.remove(pageOfMoment("text", 30));
+
+            publisher(encoder, false);
+            assertThatNoException().isThrownBy(() -> pass(60_000));
+            return null;
+        });
+
+        assertThat(contents()).contains("a 900 0", "a 900 59");
     }
 
     @Test
