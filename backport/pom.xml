@@ -5,7 +5,7 @@
   <parent>
     <groupId>hearthcast</groupId>
     <artifactId>hearthcast-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>hearthcast-backport</artifactId>
   <description>Rewrites the box's classes for Java 21 and Android, with stand-ins for what those lack.</description>

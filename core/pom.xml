@@ -5,7 +5,7 @@
   <parent>
     <groupId>hearthcast</groupId>
     <artifactId>hearthcast-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>hearthcast-core</artifactId>
   <description>The catalogue, and scheduler, viewer, box, origin and ledger logic, without I/O.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>hearthcast</groupId>
     <artifactId>hearthcast-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>hearthcast-daemon</artifactId>
   <description>What a box and the servers share, and the library does not need: the admin port, disk threads and the command line.</description>

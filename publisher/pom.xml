@@ -5,7 +5,7 @@
   <parent>
     <groupId>hearthcast</groupId>
     <artifactId>hearthcast-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>hearthcast-publisher</artifactId>
   <description>Reads HLS and DASH packages, on demand or live, and uploads them to origins.</description>
