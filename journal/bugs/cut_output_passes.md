@@ -11,3 +11,5 @@
 **Cost.** A command whose reader closes the pipe early, as `head` does, now exits with 2.
 
 **Test.** `CommandLineTest.aCommandWhoseOutputIsCutShortFails`.
+
+**The case.** It loaded the cut export whatever the exit status, and so still broke. A table that operators write has no end mark, so `isps load` cannot tell. The copy in `tools/known-issues/fixed` loads the export only after status 0, which still breaks on 0.7.0's behaviour.

@@ -172,7 +172,7 @@ public final class SettingsCommands {
                         .filter(origin -> was.origins().stream().noneMatch(origin::isSameAs))
                         .toList();
                 List<Server> running = List.copyOf(
-                        ServerSurvey.of(client, added, PROBE_TIMEOUT).answers().keySet());
+                        ServerSurvey.of(client, added, SETTLE_LIMIT).answers().keySet());
                 if (!running.isEmpty()) {
                     List<Server> all = Stream.concat(spec.origins().stream(), retired.stream())
                             .sorted(Comparator.comparingInt(Server::index))
