@@ -133,6 +133,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Commands that are in force, and a restore that does not go back on them](in-force.md)
 - [What the dashboard can know, and how the demo runs its storms](screens.md)
 - [Restores: every command has a stamp, and one merge takes in any copy](restores.md)
+- [Founding control, and what keeps a second founding from wiping the first](founding-control.md)
 - [Health is what homes see](what-homes-see.md)
 - [Sick is as survivable as dead](sick-servers.md)
 - [Viewing figures: a sample of the present, counted by networks](viewing-figures.md)
