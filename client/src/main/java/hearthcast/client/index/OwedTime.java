@@ -19,7 +19,7 @@ record OwedTime(long afterMs, long untilMs) {
     List<String> holesIn(String mpd, int track) throws IOException {
         List<String> uris = new ArrayList<>();
         // What came before the hole may have left the window. Nothing came before a late start.
-        double endMs = afterMs < 0 ? untilMs : afterMs;
+        double endMs = (double) (afterMs < 0 ? untilMs : afterMs);
         for (Element period : Dom.children(root(mpd), "Period")) {
             for (Element template : templates(period, track)) {
                 double msPerTick = 1_000.0 / (double) number(template, "timescale");
@@ -28,7 +28,7 @@ record OwedTime(long afterMs, long untilMs) {
                     long ticks = number(run, "t") - number(template, "presentationTimeOffset");
                     double startMs = (double) MpdPeriods.millis(period, "start", 0) + (double) ticks * msPerTick;
                     double eachMs = (double) number(run, "d") * msPerTick;
-                    if (Math.min(startMs, untilMs) - Math.max(endMs, afterMs) > eachMs / 2) {
+                    if (Math.min(startMs, (double) untilMs) - Math.max(endMs, (double) afterMs) > eachMs / 2) {
                         uris.add(template.getAttribute("media").replace("$Time$", run.getAttribute("t")));
                     }
                     endMs = startMs + (double) (number(run, "r") + 1) * eachMs;
