@@ -28,12 +28,14 @@ final class Response extends Flow implements UploadBytes.Listener {
     private final Uploader.Holder holder;
     private final SourceEnd keys;
     private final int headDivisor;
+    private final long openedUs = Loop.nowUs();
     private final ArrayDeque<Slice> batch = new ArrayDeque<>();
     private final CutOff cutOff = new CutOff();
     private Source.@Nullable Upload upload;
     private @Nullable UploadBytes bytes;
     private int level;
     private long readyBytes;
+    private long sentBytes;
     private boolean offered;
     private boolean restIsMissing;
     private boolean over;
@@ -129,6 +131,7 @@ final class Response extends Flow implements UploadBytes.Listener {
             }
         }
         readyBytes -= amount;
+        sentBytes += amount;
         holder.write(frames, length);
         if (bytes != null) {
             bytes.releaseBefore(
@@ -145,6 +148,7 @@ final class Response extends Flow implements UploadBytes.Listener {
     void onCaughtUp() {
         offered = false;
         if (bytes != null && bytes.isSpent()) {
+            holder.line().onSent(sentBytes, Loop.nowUs() - openedUs);
             end();
             holder.onWritten();
         } else {
@@ -158,6 +162,9 @@ final class Response extends Flow implements UploadBytes.Listener {
     @Override
     void abort() {
         if (!over) {
+            if (slowBytes > 0) {
+                holder.line().onAbandoned(Math.max(0, sentBytes - slowBytes), Loop.nowUs() - openedUs);
+            }
             holder.drop();
             end();
         }

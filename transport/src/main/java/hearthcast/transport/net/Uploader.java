@@ -201,6 +201,10 @@ final class Uploader {
             turns.offer(answer);
         }
 
+        FullLine line() {
+            return all.line;
+        }
+
         void onWritten() {
             isWritten = true;
             onAnswered();

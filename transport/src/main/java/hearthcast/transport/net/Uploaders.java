@@ -16,6 +16,7 @@ public final class Uploaders {
     final List<Uploader> uploaders;
 
     final Pacer pacer;
+    final FullLine line = new FullLine();
     final LongAdder delivered = new LongAdder();
     final LongAdder lost = new LongAdder();
     private final LongAdder tickets = new LongAdder();
@@ -38,7 +39,7 @@ public final class Uploaders {
                 .toList();
     }
 
-    /** Keeps telling {@code bytesPerS}, on this loop, the most that the machine can send, which may be no limit. */
+    /** Keeps telling {@code bytesPerS}, on this loop, the most that the machine and its line can send, which may be no limit. */
     public void watch(Loop loop, LongConsumer bytesPerS) {
         loop.execute(() -> read(loop, new Capacity(), bytesPerS));
     }
@@ -102,7 +103,9 @@ public final class Uploaders {
                 .sorted()
                 .toArray();
         long usualUs = Math.max(lateUs[lateUs.length / 2], sharedLateUs());
-        bytesPerS.accept(capacity.onReading(Loop.nowUs(), pacer.writtenBytes(), usualUs, pacer.bytesPerS()));
+        long nowUs = Loop.nowUs();
+        long ofMachine = capacity.onReading(nowUs, pacer.writtenBytes(), usualUs, pacer.bytesPerS());
+        bytesPerS.accept(Math.min(ofMachine, line.onReading(nowUs)));
         loop.after(Capacity.EVERY_US, () -> read(loop, capacity, bytesPerS));
     }
 }
