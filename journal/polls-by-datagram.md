@@ -72,3 +72,4 @@ Two homes, one run each.
 - **Two schedulers of one shard, on one host's consecutive ports,** give the same ring as one of two. A home then polled one through the other. A count in the directory would change a hash that schedulers of 0.6.0 make again.
   But only a scheduler's first port serves the directory, so each has one shard just if the ring's highest port is a URL's. The choice of shards still goes by the ring alone, as 0.6.0's must.
 - **Names** are looked up where nothing else tells whose a URL is.
+- **Datagrams have a lane of their own,** since [waiting replies shut them out for good](bugs/polls_keep_each_other_on_http.md).

@@ -135,7 +135,13 @@ public final class InquiryDesk<N extends Node> implements Node {
                 .cookie(cookie(from, period))
                 .isDeclined((short) (body == null ? 1 : 0))
                 .putBody(sent, 0, sent.length);
-        int leastBytes = body != null && inquiry.isTrial() != 0 ? mostBytes : 0;
+        // While the share is short, a trial passes on a plain answer. Padding would cost more than the call by HTTP
+        // that it saves.
+        boolean pads = body != null
+                && inquiry.isTrial() != 0
+                && !outlet.isBusy()
+                && outlet.payNow(mostBytes - BARE_BYTES - body.length, false);
+        int leastBytes = pads ? mostBytes : 0;
         outbound.sendPadded(env, from, tidings, inbound.home(), inbound.epoch(), homeMac, leastBytes);
     }
 
@@ -154,7 +160,7 @@ public final class InquiryDesk<N extends Node> implements Node {
             return null;
         }
         AdminRequest request = new AdminRequest(target.substring(POLL.length()), body, Addresses.toSocket(from));
-        return supply.excerptWithin(request, mostBytes, bytes -> outlet.payNow(isTrial ? mostBytes : bytes, false));
+        return supply.excerptWithin(request, mostBytes, bytes -> outlet.payNow(bytes, false));
     }
 
     private boolean isHttpUntried() {

@@ -45,8 +45,12 @@ final class Outlet {
     private static final int PACKET_HEADER_BYTES = 40 + 32 + 38;
 
     /** With all the other lanes busy, this still leaves more than half the share to what a player waits for. */
-    private static final int PRESSING_WEIGHT = 7;
+    private static final int PRESSING_WEIGHT = 14;
 
+    /** Datagrams do the work of the other lanes at a fraction of the cost, so they count for as much as all of those. */
+    private static final int DATAGRAM_WEIGHT = 7;
+
+    private static final int DATAGRAMS_RESERVE_BYTES = 8_000;
     private static final int PACKET_BYTES = 1_400;
     private static final int MOST_PIECE_BYTES = 64 << 10;
 
@@ -95,6 +99,7 @@ final class Outlet {
     private volatile long shareBytesPerS = CapSplit.LEAST_OF_CONTROL_REPLICA;
 
     private long lastServedBytes;
+    private long datagramsServedBytes;
     private int waiting;
 
     /** {@code meter} is told of all bytes before they are sent, by one thread at a time. */
@@ -144,16 +149,18 @@ final class Outlet {
     }
 
     /**
-     * Pays for so much of a datagram, if there is room now and no reply waits for it. A home that gets no answer asks by HTTP, and so
-     * has its turn in a lane. Never blocks for long.
+     * Pays for so much of a datagram, if there is room now and datagrams have not had more than their part. A home that gets no answer
+     * asks by HTTP, which costs far more, so replies that wait there must not shut datagrams out. Never blocks for long.
      */
     boolean payNow(int bytes, boolean isFirst) {
         lock.lock();
         try {
             fill();
-            if (waiting > 0 || bucket.bytes() < bytes) {
+            datagramsServedBytes = waiting > 0 ? Math.max(datagramsServedBytes, lastServedBytes) : lastServedBytes;
+            if (bucket.bytes() < bytes || datagramsServedBytes - lastServedBytes > burst() / DATAGRAM_WEIGHT) {
                 return false;
             }
+            datagramsServedBytes += Math.ceilDiv(bytes, DATAGRAM_WEIGHT);
             charge(bytes);
             byDatagram.add(isFirst ? 1 : 0);
             return true;
@@ -283,6 +290,8 @@ final class Outlet {
                 fill();
                 int piece = Math.min(leftBytes, mostPiece(isFirst));
                 long cost = wireBytes(piece, isFirst);
+                // A datagram cannot wait, so some is left for the next.
+                long needed = cost + Math.max(0, Math.min(DATAGRAMS_RESERVE_BYTES, (burst() - cost) / 2));
                 if (!me.equals(next())) {
                     wakeNext();
                     long leftNs = isFirst ? untilNs - System.nanoTime() : Long.MAX_VALUE;
@@ -290,8 +299,8 @@ final class Outlet {
                         throw overdue(lane);
                     }
                     var _ = me.turn.awaitNanos(leftNs);
-                } else if (bucket.bytes() < cost) {
-                    var _ = me.turn.awaitNanos((long) (1e9 * (double) (cost - bucket.bytes()) / rate()));
+                } else if (bucket.bytes() < needed) {
+                    var _ = me.turn.awaitNanos((long) (1e9 * (double) (needed - bucket.bytes()) / rate()));
                 } else {
                     lastServedBytes = queue.servedBytes;
                     queue.servedBytes += lane == Lane.PRESSING ? cost / PRESSING_WEIGHT : cost;

@@ -207,8 +207,22 @@ class InquiryDeskTest {
 
         Call quiet = new Call(ExcerptReply.POLL + "?after=" + Long.MAX_VALUE, new byte[0]);
         eventually(
-                "a trial is answered", () -> deliver(quiet.sealed(me, 1, 0, true), HERE) && last().isDeclined() == 0);
-        assertThat(answers.getLast()).hasSize(Outbound.MAX_BYTES);
+                "a trial is answered at full size",
+                () -> passes(quiet.sealed(me, 1, 0, true)) && answers.getLast().length == Outbound.MAX_BYTES);
+    }
+
+    @Test
+    void whileTheShareIsShortATrialPassesOnAPlainAnswer() throws Exception {
+        byte[] trial = new Call(ExcerptReply.POLL + "?after=" + Long.MAX_VALUE, new byte[0]).sealed(me, 1, 0, true);
+        eventually(
+                "trials use the share up",
+                () -> IntStream.range(0, 2_000)
+                        .anyMatch(_ -> passes(trial) && answers.getLast().length < Outbound.MAX_BYTES));
+        eventually("there is room again", () -> passes(trial) && answers.getLast().length == Outbound.MAX_BYTES);
+    }
+
+    private boolean passes(byte[] trial) {
+        return deliver(trial, HERE) && last().isDeclined() == 0;
     }
 
     @Test
