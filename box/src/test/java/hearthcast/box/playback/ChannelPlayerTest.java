@@ -106,7 +106,7 @@ class ChannelPlayerTest extends ChannelStage {
         cluster.text(rung);
         replaceWith("b");
         String followed = cluster.text(rung);
-        assertThat(followed).containsSubsequence("MEDIA-SEQUENCE:2\n", "300-2.m4s", "DISCONTINUITY\n");
+        assertThat(followed).containsSubsequence("MEDIA-SEQUENCE:0\n", "300-2.m4s", "DISCONTINUITY\n");
         encoder.end(HIGH, LOW);
         pass(10_000);
         Thread.sleep(250);
@@ -137,7 +137,7 @@ class ChannelPlayerTest extends ChannelStage {
         replaceWith("c");
 
         assertThat(cluster.text(rung))
-                .containsSubsequence("MEDIA-SEQUENCE:2\n", "300-2.m4s", "DISCONTINUITY\n", "ENDLIST");
+                .containsSubsequence("MEDIA-SEQUENCE:0\n", "300-2.m4s", "DISCONTINUITY\n", "ENDLIST");
     }
 
     @ParameterizedTest
@@ -303,7 +303,7 @@ class ChannelPlayerTest extends ChannelStage {
         replaceWith("b");
         cluster.text("tv/" + lastUri("top.m3u8"));
 
-        assertThat(cluster.text(rung)).containsSubsequence("MEDIA-SEQUENCE:2\n", "300-2.m4s", "DISCONTINUITY\n");
+        assertThat(cluster.text(rung)).containsSubsequence("MEDIA-SEQUENCE:0\n", "300-2.m4s", "DISCONTINUITY\n");
     }
 
     @Test

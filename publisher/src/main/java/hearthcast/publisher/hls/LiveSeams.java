@@ -460,8 +460,8 @@ final class LiveSeams {
                                 && last >= its.last - APART
                                 && last - its.last <= APART + (nowMs - its.seenMs) / segmentMs;
                     })
-                    .max(Comparator.comparing((Lane other) -> other.edge().ahead())
-                            .thenComparing(other -> other.edge().seenMs))
+                    .max(Comparator.comparingLong((Lane other) -> other.edge().ahead())
+                            .thenComparingLong(other -> other.edge().seenMs))
                     .orElse(null);
         }
 
