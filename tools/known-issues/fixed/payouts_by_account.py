@@ -37,7 +37,7 @@ up(*[n.start() for n in ctl]); up(*[b.start() for b in boxes[:2]])
 check({b.id for b in boxes} == set(owner), "wiped boxes get their ids back from a control that was restored to before the tokens")
 earn("two"); earned = close("p2"); check(earned & {b.id for b in boxes[:2]}, "they earn again")
 
-for n in led: n.kill()
+for n in led: n.kill().wipe()
 hc("ledger", "restore", W / "ledger.backup", must=True); up(*[n.start() for n in led])
 hc("ledger", "reconcile", "--paid", "p1", "--paid", "p2")
 owner.update(tokens("a,cedar\nb,birch\nc,birch\n"))
