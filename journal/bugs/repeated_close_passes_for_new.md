@@ -11,4 +11,4 @@ Only the ceiling's bytes are stored, so the stated rate is tried against the end
 
 **Cost.** If the period's start was itself a guess after a restore, a repeat that states the same rate is refused too. It has still finished the close.
 
-**Tests.** `LedgerRestoreTest.aRepeatedCloseSaysSoAndRefusesAnotherCeiling` and `GroupsApartTest.aRepeatKnowsItsCeilingAfterARestoreToo`.
+**Tests.** `LedgerRestoreTest.aRepeatedCloseSaysSoAndRefusesAnotherCeiling` and `GroupsApartTest.aRepeatKnowsItsCeilingAfterARestoreToo`. `CeilingTest` expected status 0 from a repeat with another ceiling; it now expects the refusal, and still the same payout.

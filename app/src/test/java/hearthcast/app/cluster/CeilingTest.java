@@ -35,7 +35,7 @@ class CeilingTest extends LedgerStories {
                 .containsExactly(HEADER, BEN + ",0," + (FARMED - paidToBen));
         assertThat(ledger("export")).contains(BEN + ",64," + FARMED);
 
-        ledger("close", "first", "--ceiling-mbps", "1000");
+        assertThat(refusal("close", "first", "--ceiling-mbps", "1000")).contains("another ceiling");
         assertThat(ledger("export", "--period", "first")).as("closed again").isEqualTo(paid);
         Files.delete(cluster.payoutsDir().resolve("first.zip"));
         ledger("backup", dir.resolve("backup").toString());
