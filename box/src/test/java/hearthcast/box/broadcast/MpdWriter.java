@@ -31,7 +31,11 @@ final class MpdWriter {
                 .append(" availabilityStartTime='" + Strands.EPOCH.plusSeconds(2L * zero) + "'")
                 .append(" timeShiftBufferDepth='PT" + Math.min(DAY_S, 2L * story.window()) + "S'>\n");
         periods.forEach((from, sets) -> {
-            text.append("<Period id='p" + (from - zero) + "' start='PT" + 2 * (from - zero) + "S'>\n");
+            // Without a timeline, only that tells of a hole before the next one.
+            long moments = lead.made.stream().filter(shot -> shot.periodFrom == from).count();
+            boolean statesEnd = story.has(Trait.NO_TIMELINE) && from != lead.made.getLast().periodFrom;
+            text.append("<Period id='p" + (from - zero) + "' start='PT" + 2 * (from - zero) + "S'")
+                    .append(statesEnd ? " duration='PT" + 2 * moments + "S'>\n" : ">\n");
             sets.forEach((kind, inner) -> text.append("<AdaptationSet " + kind + ">" + inner + "</AdaptationSet>\n"));
             text.append("</Period>\n");
         });
