@@ -79,7 +79,7 @@ From [limits.md](../docs/limits.md) as it was in 0.7.0:
 ## What it sees
 
 On 0.7.0's logic (fe7baa43), **336 of seeds 0 to 999 fail.** The staged control had no tombstones for that, as 0.7.0's had none that a publisher met.
-RATES
+On eb113f43, after the first fixes of the publisher, 123 of seeds 0 to 499 failed. Both sweeps came before one repair of the drawn MPD, the second of the wrong guesses above.
 
 A cause counts as found if a drawn seed shrinks to the case's conditions and breaks its rule. That was judged by reading each story beside its case, not by applying each fix alone.
 The dice were written with the cases in view, so this shows that the oracle sees such bugs and that chance reaches them. It does not show that unknown kinds are reached as often.
@@ -115,7 +115,7 @@ Seeds above 999 were picked by their text from the first 20,000, and then played
 | `dash_beside_hls_gives_old_initialization` | 1633 | `moments=11 dash=2 rungs=1 maps=2 parts=1 start@0 join@10200/page/auto` |
 | `last_parts_listed_under_wrong_segment` | 621 | `moments=4 parts=1 prompt-end=1 start@0 join@4400/page` |
 | `next_period_segment_listed_in_old` | 310 | `moments=8 dash=1 parts=1 cues=8 start@0` (with DASH alone) |
-| `new_edition_drops_auto_representation` | 31 | Not shrunk. Earlier dice gave `moments=4 dash=1 rungs=1 boxes=1 start@0 join@3500/page kill@17400` |
+| `new_edition_drops_auto_representation` | 31 | `moments=4 dash=1 rungs=1 boxes=1 start@2300 join@2900/page start@14900` |
 | `gaps_change_part_target` | 69 | `moments=4 parts=2 start@0 join@200/page kill@21100` (another index without parts) |
 | `lost_part_exceeds_target` | 138 | `moments=7 rungs=1 parts=1 lost-parts=10 start@0` |
 | `dash_beside_hls_is_listed_late` | 657 | `moments=10 dash=2 no-timeline=1 parts=1 start@0` |
@@ -138,4 +138,68 @@ Also not drawn: HTTP sources and mirrors, files that grow after they are listed,
 None has been shown on real processes yet, beyond those that are cases. What goes wrong in each was read from its breach, and not traced in the code.
 [open.txt](../box/src/test/broadcasts/open.txt) has the present list.
 
-OPEN
+| A moment is lost or repeated | Story |
+|---|---|
+| Held in 0.7.0: a standby on a dead encoder now leaps from an old index whose page is away, and watchers go back | `30` |
+| The recording lacks a moment after a leap from an old index | `moments=7 event=1 subs=2 start@300 start@1200/standby/spare outage@1600+13500/second outage@11100+36700/first shutdown@11100` |
+| A rung that has returned loses a segment at a late restart | `moments=40 event=1 rungs=1 ads=7 start@0 absent@10800+14200 absent@31300+6900 kill@40000+75600` |
+| A clock's MPD loses its last segment | `moments=5 dash=1 no-timeline=1 start@0 restart@5700+600 kill@8200+1700` |
+| The same | `moments=15 dash=1 no-timeline=1 start@0 kill@4500+12900 restart@4500+21900` |
+| An ad is lost after a restart | `moments=13 ads=7 start@2300 restart@19000+1600 kill@20000` |
+| An empty subtitle is lost after a restart | `moments=4 subs=2 start@0 kill@2500 restart@4400` |
+| The spare repeats a moment, though neither lags | `moments=4 start@0 start@1600/spare` |
+| The same, in mid-segment | `moments=4 parts=1 start@0 start@7300/spare` |
+| The same, after a pause | `moments=4 slow-checks=1 start@0 start@0/standby/spare pause@3600+3100` |
+| The same, at a leap | `moments=23 event=1 start@35500 start@36800/standby/spare outage@41300+1100/second outage@42400+5800/first shutdown@42400` |
+| A watcher gets a moment again after a leap | `moments=13 start@0 join@1100 outage@3000+21400/second outage@20400+8100/first kill@20400/no-disk restart@20400+2000` |
+| A rung's edge goes back at a leap | `moments=11 rungs=1 gaps=13 start@0 start@3100/standby/spare outage@13600+4600/second outage@18200+5400/first shutdown@18200` |
+| A watched segment moves to another period | `moments=5 dash=1 start@0 start@1400/standby/spare outage@3000+9200/second outage@12200+61300/first shutdown@12200` |
+| A period that is announced late repeats a segment | `moments=8 dash=1 no-timeline=1 cues=8 library=1 start@5400 lag@6800+13700` |
+| An end after gaps is never published | `moments=7 start@0 blackout@500+11100 blackout@10600+2600` |
+| A rendition added without control is refused, if the event ends meanwhile | `moments=17 dash=2 sound=1 start@0 absent@0+30500 control@28500+31000` |
+| liveOrder is out of order | `moments=12 window=40 dash=3 ads=7 library=1 start@0 lag@0+24900` |
+
+| Seams differ or are missing | Story |
+|---|---|
+| A rendition that had no segment before the restart has no seam | `moments=12 sound=1 stagger=300 start@0 restart@2200+19600` |
+| A rendition that returns has a seam of its own | `moments=4 event=1 sound=1 subs=1 start@0 absent@3800+300/au` |
+| One that was away misses a seam | `moments=5 subs=1 start@0 restart@2800 absent@3600+600 restart@8000` |
+| The same, for an ad's | `moments=7 sound=1 ads=7 start@0 kill@3600+12400 absent@9100+1000` |
+| A leap falls between two rungs' turns | `moments=4 rungs=2 stagger=300 start@0 outage@8600/old-disk` |
+| Two leaps count apart | `moments=7 event=1 rungs=1 spare-lag=700 stagger=100 start@0 start@1100/standby/spare outage@2900+4200/second outage@7400+7300/first shutdown@7400` |
+| Gaps for a lost page count apart | `moments=9 event=1 rungs=1 start@0 kill@29500 loss@29600` |
+| Timestamps that go back by one segment get no seam | `moments=4 parts=1 start@0 restart@2200/resuming` |
+
+| What was listed is denied or changed | Story |
+|---|---|
+| A paused player's parts get 404 | `moments=12 parts=1 start@0 join@12100/pauses` |
+| So do an automatic stream's, after browsing | `moments=4 rungs=1 parts=1 start@0 join@5500/page/auto browse@7900` |
+| And after a restart | `moments=4 rungs=1 parts=1 start@0 join@4200/page/auto reboot@7300` |
+| And those of a single file | `moments=4 rungs=1 parts=1 ranges=1 start@0 join@18000` |
+| And the last ones, beside another rung's gap | `moments=14 rungs=1 parts=1 gaps=14 start@0` |
+| And those of an unfinished segment | `moments=4 parts=1 start@4300 restart@4800/appending` |
+| A growing segment's range gets 404 | `moments=4 dash=1 parts=1 start@0 join@2100/ranged` |
+| So does the segment, after browsing | `moments=4 dash=1 parts=1 start@0 browse@4700` |
+| And another rung's, when the publisher dies | `moments=4 dash=1 rungs=1 parts=1 start@0 kill@7800` |
+| An automatic segment whose map has left gets 404 within two minutes | `moments=15 rungs=1 maps=2 boxes=1 start@0 join@2000/page/auto/pauses pause@58100+13300` |
+| The same, for a lower rung beside DASH | `moments=17 dash=2 rungs=1 maps=2 boxes=1 start@0 join@3500/page/auto shortage@31800+4800` |
+| A played segment gets 204 | `moments=12 dash=1 parts=1 start@0 join@200/rewinds` |
+| So does one that comes later | `moments=6 dash=1 no-timeline=1 rungs=1 subs=1 parts=1 ads=7 start@0` |
+| An automatic part brings a map from before a page | `moments=14 event=1 rungs=1 maps=2 parts=1 start@0 join@3500/page/auto` |
+| Or an old one beside DASH | `moments=11 dash=2 rungs=1 maps=2 parts=1 start@0 join@10200/page/auto` |
+| The last parts are listed under other segments | `moments=4 parts=1 prompt-end=1 start@0 join@2900/page` |
+| So are a single file's | `moments=6 sound=1 parts=1 ranges=1 start@3400` |
+| An unfinished segment's number goes to another | `moments=4 parts=1 start@0 restart@3900/appending` |
+| A period's first segment is listed in the one before | `moments=8 dash=1 parts=1 cues=8 start@0` |
+| A growing segment moves to the spare's period | `moments=4 dash=1 parts=1 start@0 start@7600/spare` |
+| A growing segment is withdrawn | `moments=4 dash=1 parts=1 start@0 refusals@7000+6400` |
+| The same, when its encoder dies | `moments=5 dash=1 parts=1 start@0 restart@3300+3100` |
+| The automatic representation is withdrawn | `moments=4 dash=1 rungs=1 boxes=1 start@0 join@3500/page kill@17400` |
+| The part target changes | `moments=4 parts=2 start@0 join@200/page kill@21100` |
+| The same, in gaps | `moments=30 parts=2 start@0 join@5000/page blackout@10000+9000` |
+| A part exceeds it | `moments=7 rungs=1 parts=1 lost-parts=10 start@0` |
+| The same | `moments=4 parts=1 start@0 unreadable@5400+700` |
+| Beside HLS, an MPD lists late | `moments=10 dash=2 no-timeline=1 parts=1 start@0` |
+| Named first, it halves the parts | `moments=10 dash=3 no-timeline=1 parts=1 start@0` |
+
+Seed 30 was among those that CI holds, and was moved here when a fix of the publisher broke it. "Two leaps count apart" is from seed 21, which also held in 0.7.0.

@@ -53,7 +53,8 @@ public final class BroadcastSweep {
         KeptStories.close(open.stream()
                         .filter(story -> !broken.containsKey(story))
                         .toList())
-                .forEach(cause -> System.out.println(cause + " is fixed: delete its test in OpenBroadcastsTest, and its line in the README"));
+                .forEach(cause -> System.out.println(
+                        cause + " is fixed: delete its test in OpenBroadcastsTest, and its line in the README"));
         return broken.isEmpty();
     }
 

@@ -14,13 +14,17 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("virtual-time")
 class OpenBroadcastsTest {
     @Test
-    @ExpectedToFail(value = "some takeovers and restarts lose or repeat a segment", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "some takeovers and restarts lose or repeat a segment",
+            withExceptions = AssertionError.class)
     void eachMomentComesOnce() throws IOException {
         requireHolding("[moments]");
     }
 
     @Test
-    @ExpectedToFail(value = "some seams are missing, or differ between renditions", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "some seams are missing, or differ between renditions",
+            withExceptions = AssertionError.class)
     void renditionsShareTheirSeams() throws IOException {
         requireHolding("[seams]");
     }
