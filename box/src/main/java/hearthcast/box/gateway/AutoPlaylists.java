@@ -107,17 +107,24 @@ final class AutoPlaylists {
      * the player would fail on.
      */
     static Document media(Document published, String path, Rungs rungs, Player player) {
-        return rungs.mayBeFollowed(path, player) ? published.edited(() -> new Renaming(player)) : published;
+        boolean isLive = rungs.title().live();
+        return rungs.mayBeFollowed(path, player)
+                ? published.edited(() -> new Renaming(path, isLive, player))
+                : published;
     }
 
     /** One pass over a media playlist. */
     private static final class Renaming implements UnaryOperator<String> {
+        private final String path;
+        private final boolean isLive;
         private final Player player;
+        private String auto = Target.PLAIN;
         private boolean isRange;
-        private boolean isMp4;
         private boolean isEncrypted;
 
-        Renaming(Player player) {
+        Renaming(String path, boolean isLive, Player player) {
+            this.path = path;
+            this.isLive = isLive;
             this.player = player;
         }
 
@@ -125,22 +132,23 @@ final class AutoPlaylists {
         public String apply(String lines) {
             StringBuilder text = new StringBuilder();
             for (PlaylistLine line : PlaylistLine.split(lines)) {
+                String uri = Objects.requireNonNullElse(line.uri(), "");
                 switch (line.tag()) {
                     case "EXT-X-BYTERANGE" -> isRange = true;
-                    case "EXT-X-MAP" -> isMp4 = true;
+                    case "EXT-X-MAP" ->
+                        auto = isLive && line.attribute("BYTERANGE") == null
+                                ? Target.mp4(Rungs.resolve(path, uri))
+                                : Target.MP4;
                     case "EXT-X-KEY" -> isEncrypted = !"NONE".equals(line.attribute("METHOD"));
                     default -> {}
                 }
-                String uri = Objects.requireNonNullElse(line.uri(), "");
+                boolean isMp4 = !auto.equals(Target.PLAIN);
                 boolean isOurs = Uris.isPlainRelative(uri) && player.takesMixedRungs(isMp4);
                 if (isOurs && line.tag().equals("EXT-X-MAP")) {
                     text.append(line.withUri(Target.marked(uri, Target.OWN_MAP)).text());
                 } else {
                     boolean canBeSent = line.isUri() && !isRange && !(isMp4 && isEncrypted);
-                    text.append(
-                            isOurs && canBeSent
-                                    ? Target.marked(renamed(uri), isMp4 ? Target.MP4 : Target.PLAIN)
-                                    : line.text());
+                    text.append(isOurs && canBeSent ? Target.marked(renamed(uri), auto) : line.text());
                 }
                 text.append('\n');
                 isRange &= !line.isUri();

@@ -2,6 +2,7 @@ package hearthcast.box.gateway;
 
 import hearthcast.box.gateway.OpenTitles.Found;
 import hearthcast.client.Fetched;
+import hearthcast.client.index.MixedTracks;
 import hearthcast.client.index.Piece;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -40,9 +41,6 @@ final class AutoStreams {
             if (request.isVlc() && !isAuto && VlcPlaylist.isNeededFor(document)) {
                 return new Found.Text(document.edited(VlcPlaylist::new), query);
             }
-            if (isAuto && title.live() && document.text().contains(Rungs.MAP)) {
-                titles.open(title).mixture().onShown(rungs(title, request));
-            }
             return isAuto && !document.isXml()
                     ? new Found.Text(
                             AutoPlaylists.media(document, target.file(), rungs(title, request), request.player()),
@@ -71,7 +69,8 @@ final class AutoStreams {
                 || !request.isOfferedAuto()) {
             return found;
         }
-        Set<Integer> offered = titles.open(title).mixture().offered(new Rungs(title, last.index()));
+        Set<Integer> offered =
+                MixedTracks.of(title, last.index().rungs(), last.index().notes());
         return offered.isEmpty() ? found : new Found.Text(document.edited(() -> new AutoMpd(offered::contains)), query);
     }
 
@@ -92,7 +91,7 @@ final class AutoStreams {
             mixture.onMapAsked(caller);
         }
         Contents last = titles.open(title).lastIndex();
-        if (asked.isSurelyAuto() && !asked.auto().equals(Target.MP4)) {
+        if (asked.isSurelyAuto() && !asked.isMp4()) {
             return asked.published();
         } else if (last == null) {
             return asked.isAuto() ? null : asked;
@@ -150,23 +149,26 @@ final class AutoStreams {
             Fetched best = hasChoice
                     ? top.playback().fetchBest(known.title(), piece, segment -> isListed(near, segment), request, room)
                     : null;
-            Rungs rungs = near;
-            String lower = null;
+            List<Piece> pieces = top.pieces();
+            List<Piece> map = null;
             if (best != null && best.segment() != key) {
                 // One rung's live segment may be listed an index later than another's.
-                rungs = near.nameOf(best.segment()) != null ? near : newest(known.title(), request);
-                lower = rungs.hasChoice(piece.track()) ? rungs.nameOf(best.segment()) : null;
-                best = lower == null ? null : best;
+                Rungs rungs = near.nameOf(best.segment()) != null ? near : newest(known.title(), request);
+                String lower = rungs.hasChoice(piece.track()) ? rungs.nameOf(best.segment()) : null;
+                map = lower == null ? null : lookup(rungs, request).mapOf(best.segment(), name);
+                pieces = map == null
+                        ? pieces
+                        : Objects.requireNonNull(rungs.index().files().get(lower));
+                best = map == null ? null : best;
             }
-            List<Piece> pieces = lower == null
-                    ? top.pieces()
-                    : Objects.requireNonNull(rungs.index().files().get(lower));
-            List<Piece> map = isOpening
-                            || titles.open(known.title()).mixture().needsInitialization(piece, hasChoice, lower != null)
-                    ? initialization(rungs, pieces.getFirst().track(), lower == null ? name : lower, request)
-                    : List.of();
+            if (!isOpening
+                    && !titles.open(known.title()).mixture().needsInitialization(piece, hasChoice, map != null)) {
+                map = List.of();
+            } else if (map == null) {
+                map = lookup(known, request).mapOf(piece, name, request.target().auto());
+            }
             if (map == null) {
-                return new Found.Nothing("this segment has left the live window");
+                throw new Unavailable("the index does not tell this segment's initialisation", 0);
             }
             ByteArrayOutputStream initialization = new ByteArrayOutputStream();
             for (Piece part : map) {
@@ -186,16 +188,8 @@ final class AutoStreams {
         }
     }
 
-    private @Nullable List<Piece> initialization(Rungs now, int track, String name, Request request)
-            throws Unavailable, InterruptedException {
-        String own = Contents.initializationOf(request.target().published().path(), track);
-        if (own != null) {
-            return titles.pages().file(now.title(), now.index(), own, null, request.patience());
-        }
-        List<Piece> paged = titles.pages().initialization(now, track, name, request.patience());
-        List<Piece> map = paged != null ? paged : now.initialization(track, name);
-        Rungs before = map == null ? titles.open(now.title()).mixture().shownBefore() : null;
-        return before != null && before.lists(name) ? before.initialization(track, name) : map;
+    private Lookup lookup(Rungs rungs, Request request) {
+        return new Lookup(titles.pages(), rungs, request.patience());
     }
 
     /** One rung's encoder may have stopped. The player's reloads may have brought a newer index since it asked. */

@@ -1,5 +1,6 @@
 package hearthcast.box.gateway;
 
+import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
@@ -9,6 +10,7 @@ import hearthcast.core.catalog.Title;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,15 +34,23 @@ final class Contents {
     /** @param end of its range, or 0 if it is a whole file */
     record Listed(String file, boolean isGap, long end) {}
 
+    /**
+     * A name where an MPD's timeline breaks off. A low-latency MPD may have listed it while it grew.
+     *
+     * @param before the segment ahead of it, or null unless the timeline may yet go on from there
+     */
+    record Brink(@Nullable Piece before) {}
+
     private final TitleIndex index;
     private final long heapBytes;
     private final byte @Nullable [] fields;
-    private final Map<Integer, Long> newest = new ConcurrentHashMap<>();
+    private final Map<Integer, OptionalLong> newest = new ConcurrentHashMap<>();
     private final Map<Integer, long[]> byTrack = new ConcurrentHashMap<>();
     private final Map<String, Document> documents = new ConcurrentHashMap<>();
     private final Map<String, Optional<PartedPlaylist>> parted = new ConcurrentHashMap<>();
     private final Map<String, Document> sequels = new ConcurrentHashMap<>();
     private final Map<String, Map<String, Long>> unread = new ConcurrentHashMap<>();
+    private volatile @Nullable Map<String, Brink> brinks;
 
     /** From {@link TitleIndex#toFields}. */
     Contents(byte[] fields) throws IOException {
@@ -65,15 +75,20 @@ final class Contents {
     /** The last segment that it lists of this one's rendition. */
     long newest(long segment, int listedBy) {
         return newest.computeIfAbsent(
-                SegmentKey.rendition(segment),
-                rendition -> LongStream.concat(
-                                index.pages().newest(rendition),
-                                index.files().values().stream()
-                                        .flatMap(List::stream)
-                                        .mapToLong(piece -> piece.key(listedBy)))
-                        .filter(key -> SegmentKey.rendition(key) == rendition)
-                        .max()
-                        .orElse(segment));
+                        SegmentKey.rendition(segment),
+                        rendition -> LongStream.concat(
+                                        index.pages().newest(rendition),
+                                        index.files().values().stream()
+                                                .flatMap(List::stream)
+                                                .mapToLong(piece -> piece.key(listedBy)))
+                                .filter(key -> SegmentKey.rendition(key) == rendition)
+                                .max())
+                .orElse(segment);
+    }
+
+    /** How far a segment comes after the last that it lists of that rendition. 0 if it lists none. */
+    int after(long segment, int listedBy) {
+        return SegmentKey.sequence(segment) - SegmentKey.sequence(newest(segment, listedBy));
     }
 
     /** If a playlist lists this file, or ranges of it, which its publisher may have yet to read: how long it is at least. */
@@ -177,6 +192,51 @@ final class Contents {
                                 .filter(Matcher::find)
                                 .anyMatch(name ->
                                         isLater(name, asked, name.group(1).equals(asked.group(1)) ? 3 : 2)));
+    }
+
+    /** Null for any other name. */
+    @Nullable
+    Brink brink(String name) {
+        Map<String, Brink> known = brinks;
+        if (known == null) {
+            known = new HashMap<>();
+            for (var manifest : index.playlists().entrySet()) {
+                if (TitleIndex.isMpd(manifest.getValue())
+                        && manifest.getValue().contains(TrackLayout.LIVE_MPD_FOLDER)) {
+                    addBrinks(manifest.getKey(), new LiveMpd(manifest.getValue()).periods(), known);
+                }
+            }
+            brinks = known;
+        }
+        return known.get(name);
+    }
+
+    /** Whether this name is the next that an MPD's timeline would have. */
+    boolean awaits(String name) {
+        Brink brink = brink(name);
+        return brink != null && brink.before != null;
+    }
+
+    private void addBrinks(String path, List<LiveMpd.Period> periods, Map<String, Brink> found) {
+        for (LiveMpd.Period period : periods) {
+            for (LiveMpd.Timeline timeline : period.timelines()) {
+                List<String> names = timeline.urisAtBreaks()
+                        .map(uri -> Rungs.resolve(path, uri))
+                        .toList();
+                names.stream()
+                        .filter(name -> !index.files().containsKey(name))
+                        .forEach(name -> found.put(name, new Brink(null)));
+                List<Piece> last = index.files().get(Rungs.resolve(path, timeline.lastUri()));
+                if (last != null && period.equals(periods.getLast()) && !index.hasEnded()) {
+                    found.put(names.getLast(), new Brink(last.getFirst()));
+                }
+            }
+        }
+    }
+
+    /** Whether it is a live MPD's name for a segment. */
+    static boolean isTimed(String name) {
+        return TIMED.matcher(name).find();
     }
 
     /** The name of this track's initialisation in the period of a live MPD's segment, or null for any other file. */

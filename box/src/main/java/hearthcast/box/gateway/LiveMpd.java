@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.transform.TransformerException;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,14 @@ final class LiveMpd {
         String lastUri() {
             Element run = runs(template).getLast();
             return template.getAttribute("media").replace("$Time$", Long.toString(end(run) - number(run, "d")));
+        }
+
+        /** Those that would have come next before each hole, and at its end. */
+        Stream<String> urisAtBreaks() {
+            List<Element> runs = runs(template);
+            return IntStream.range(0, runs.size())
+                    .filter(at -> at + 1 == runs.size() || number(runs.get(at + 1), "t") > end(runs.get(at)))
+                    .mapToObj(at -> template.getAttribute("media").replace("$Time$", Long.toString(end(runs.get(at)))));
         }
 
         /** Lets players ask for a segment from when it begins, or at most so long before its end. */

@@ -1,9 +1,14 @@
 package hearthcast.box.gateway;
 
+import hearthcast.box.gateway.Contents.Brink;
 import hearthcast.box.gateway.OpenTitles.Found;
+import hearthcast.client.index.Piece;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Adds a channel's parts to what was published, for players that may know what to do with them. Thread-safe; calls block. */
 final class LowLatency {
@@ -21,23 +26,20 @@ final class LowLatency {
     }
 
     Found find(Title title, Request request) throws Unavailable, InterruptedException {
-        if (!title.hasParts() || titles.isRevoked()) {
+        Target target = request.target();
+        PartName part = title.live() ? PartName.parse(target.path()) : null;
+        if ((part == null && !title.hasParts()) || titles.isRevoked()) {
             return streams.find(title, request);
         }
         OpenTitle opened = titles.open(title);
         IndexVigil vigil = opened.vigil();
-        Target target = request.target();
-        PartName part = PartName.parse(target.path());
-        if (part != null && title.hasParts(part.track())) {
-            return new Found.Parts(title, opened, part, false);
-        }
         Target own = target.isSurelyAuto() ? target.published() : target;
-        PartName first = vigil.announced().find(own.path());
-        if (first != null
-                && takesChunks(request)
-                && !vigil.isSuperseded()
-                && !vigil.anyIndex(request.patience()).index().files().containsKey(own.file())) {
-            return new Found.Parts(title, opened, first.chosen(target.isSurelyAuto()), true);
+        // ffmpeg is shown no growing segment, but guesses the next name, and has to be told that it is not there yet.
+        Found early = part != null
+                ? part(title, opened, part, request.patience())
+                : Contents.isTimed(own.path()) && !request.isFfmpeg() ? atBrink(title, own, request) : null;
+        if (early != null) {
+            return early;
         }
         if (!mayTakeParts(request)) {
             return streams.find(title, request);
@@ -56,6 +58,69 @@ final class LowLatency {
             }
         }
         return mediaPlaylist(title, opened, request);
+    }
+
+    /** Null if its track has had no parts. This gateway's index may be older than the player's playlist. */
+    private @Nullable Found part(Title title, OpenTitle opened, PartName name, Patience patience)
+            throws Unavailable, InterruptedException {
+        if (name.track() >= title.tracks().size()) {
+            return null;
+        }
+        long segment = SegmentKey.of(title.id(), name.track(), name.segment());
+        Contents contents = fresh(opened, patience);
+        if (!title.hasParts(name.track()) && opened.playback().parts().record(name.track(), name.segment()) == null) {
+            return null;
+        }
+        if (contents.after(segment, title.id()) > 1
+                && opened.certainIndex(patience).after(segment, title.id()) > 1 + PartFinder.MOST_AHEAD) {
+            opened.requireAllNames();
+            return new Found.Nothing("the channel has not come so far");
+        }
+        return new Found.Parts(title, opened, titles.pages(), name, false);
+    }
+
+    /**
+     * For the name that follows a timeline's last, which an MPD lists while its segment grows. Null for any other, and once it is
+     * whole. dash.js and Shaka Player take any failure for a passing one, so one that was never finished is a gap.
+     */
+    private @Nullable Found atBrink(Title asked, Target target, Request request)
+            throws Unavailable, InterruptedException {
+        boolean isAuto = request.target().isSurelyAuto();
+        String file = target.file();
+        Patience patience = request.patience();
+        Title title = Objects.requireNonNullElse(titles.laterEditionFor(asked, target), asked);
+        OpenTitle opened = titles.open(title);
+        IndexVigil vigil = opened.vigil();
+        if (titles.pages().file(title, vigil.anyIndex(patience).index(), file, null, patience) != null) {
+            return null;
+        }
+        Brink brink = fresh(opened, patience).brink(file);
+        brink = brink != null ? brink : opened.certainIndex(patience).brink(file);
+        Piece before = brink == null ? null : brink.before();
+        if (before != null) {
+            if (before.edition() == Piece.OWN
+                    && opened.playback().parts().areStated(before.track())
+                    && title.hasParts(before.track())
+                    && takesChunks(request)
+                    && !vigil.isSuperseded()) {
+                PartName first = new PartName(before.track(), isAuto, before.sequence() + 1, 0);
+                return new Found.Parts(title, opened, titles.pages(), first, true);
+            }
+            brink = vigil.hold(patience, Patience.LONGEST_SILENCE, next -> !next.awaits(file), _ -> false)
+                    .brink(file);
+        }
+        if (brink == null || brink.before() == null) {
+            return brink == null ? null : new Found.NoContent();
+        } else if (titles.laterEditionFor(title, target) == null) {
+            throw Patience.exhausted();
+        }
+        return atBrink(title, target, request);
+    }
+
+    /** A player that has paused may be the first to ask for a long time. */
+    private static Contents fresh(OpenTitle opened, Patience patience) throws Unavailable, InterruptedException {
+        Contents known = opened.knownIndex();
+        return known != null ? known : opened.currentIndex(patience, false);
     }
 
     /** After the wait it is found as any other is, so that its player is kept to its programme and its start. */

@@ -3,16 +3,12 @@ package hearthcast.box.gateway;
 import hearthcast.client.index.Piece;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import java.lang.ref.SoftReference;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,34 +32,6 @@ final class Mixture {
     private final SequencedMap<Seat, Decoder> decoders = new LinkedHashMap<>();
 
     private final SequencedSet<Place> unmixed = new LinkedHashSet<>();
-
-    private SoftReference<@Nullable Rungs> shown = new SoftReference<>(null);
-    private SoftReference<@Nullable Rungs> shownBefore = shown;
-
-    private final Set<Integer> offered = new HashSet<>();
-
-    /** The tracks that have had a choice of rungs. An MPD's players settle on its representations, so none is taken back. */
-    synchronized Set<Integer> offered(Rungs rungs) {
-        IntStream.range(0, rungs.title().tracks().size())
-                .filter(rungs::hasChoice)
-                .forEach(offered::add);
-        return Set.copyOf(offered);
-    }
-
-    /** A live MP4 playlist is written from these. */
-    @SuppressWarnings("ReferenceEquality")
-    synchronized void onShown(Rungs rungs) {
-        Rungs last = shown.get();
-        if (last == null || last.index() != rungs.index()) {
-            shownBefore = shown;
-            shown = new SoftReference<>(rungs);
-        }
-    }
-
-    /** They tell the map of a segment that has just left its playlist. */
-    synchronized @Nullable Rungs shownBefore() {
-        return shownBefore.get();
-    }
 
     /** An initialisation on its way to a player. One that breaks off may or may not have reached the decoder. */
     final class Gift implements AutoCloseable {

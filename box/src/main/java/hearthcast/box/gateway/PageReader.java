@@ -104,33 +104,16 @@ final class PageReader {
         return new Rungs(rungs.title(), index.with(index.playlists(), files, index.notes(), index.pages()));
     }
 
-    /** {@link Rungs#initialization} for an index with pages. Null if it has none, or no playlist lists the segment. */
-    @Nullable
-    List<Piece> initialization(Rungs rungs, int track, String name, Patience patience)
+    /** The files of the pages that have this segment. */
+    Map<String, List<Piece>> filesBeside(long segment, Title title, TitleIndex index, Patience patience)
             throws Unavailable, InterruptedException {
-        if (rungs.index().pages().isEmpty()) {
-            return null;
-        }
-        List<String> likeliestFirst = mediaPlaylists(rungs.index()).stream()
-                .sorted(Comparator.comparing(
-                        path -> rungs.lastOf(path).stream().noneMatch(piece -> piece.track() == track)))
-                .toList();
-        for (String path : likeliestFirst) {
-            String map = "";
-            for (String part : parts(rungs.title(), rungs.index(), path, patience)) {
-                int listed = Rungs.find(path, part, name);
-                int at = part.lastIndexOf(Rungs.MAP, listed < 0 ? part.length() : listed);
-                map = at < 0
-                        ? map
-                        : Objects.requireNonNullElse(Rungs.lineAt(part, at).uri(), "");
-                if (listed >= 0) {
-                    return map.isEmpty()
-                            ? List.of()
-                            : file(rungs.title(), rungs.index(), Rungs.resolve(path, map), null, patience);
-                }
+        Map<String, List<Piece>> files = new HashMap<>();
+        for (FilePage page : index.pages().files()) {
+            if (page.has(segment)) {
+                files.putAll(read(title, page, patience));
             }
         }
-        return null;
+        return files;
     }
 
     /**
@@ -179,7 +162,8 @@ final class PageReader {
                 .toList();
     }
 
-    private Iterable<String> parts(Title title, TitleIndex index, String path, Patience patience)
+    /** A manifest's whole text. */
+    Iterable<String> parts(Title title, TitleIndex index, String path, Patience patience)
             throws Unavailable, InterruptedException {
         return withPages(Document.of(index.playlists().getOrDefault(path, "")), title, index, patience)
                 .parts();

@@ -1,22 +1,21 @@
 package hearthcast.box.gateway;
 
+import hearthcast.client.index.MixedTracks;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
-import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.Uris;
 import hearthcast.core.catalog.Title;
 import java.net.URI;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up an HLS title's rungs in its index. A live index is new for every segment and may list hours, so nothing is kept, and
- * only the lines that matter are parsed.
+ * only the lines that matter are parsed. {@link Lookup} also reads pages.
  */
 record Rungs(Title title, TitleIndex index) {
     static final String MAP = "#EXT-X-MAP:";
@@ -39,10 +38,7 @@ record Rungs(Title title, TitleIndex index) {
 
     /** Whether it has a lower rung, in a ladder that its publisher has found fit to be mixed. */
     boolean hasChoice(int track) {
-        int top = title.top(track);
-        return title.rungsBelow(track) > 0
-                && title.hasProvenRungs(top)
-                && index.rungs().stream().anyMatch(rung -> rung.track() == top && rung.isSeamless());
+        return MixedTracks.hasChoice(title, index.rungs(), track);
     }
 
     /** Whether this player gets an automatic stream for a media playlist. A range of a file means other bytes on every rung. */
@@ -82,86 +78,20 @@ record Rungs(Title title, TitleIndex index) {
                 .orElse(List.of());
     }
 
-    /** The name of the file that is just this segment. One from an earlier publisher was not compared, and has none. */
-    @Nullable
-    String nameOf(long segment) {
-        return nameOf(segment, false);
-    }
-
-    /** The same, whichever publisher of this edition wrote it. */
-    @Nullable
-    String anyNameOf(long segment) {
-        return nameOf(segment, true);
-    }
-
-    private @Nullable String nameOf(long segment, boolean mayBeAdopted) {
-        for (var file : index.files().entrySet()) {
-            List<Piece> pieces = file.getValue();
-            if (pieces.size() == 1
-                    && pieces.getFirst().key(title.id()) == segment
-                    && (mayBeAdopted || pieces.getFirst().edition() == Piece.OWN)
-                    && pieces.getFirst().offset() == 0) {
-                return file.getKey();
-            }
-        }
-        return null;
-    }
-
     /**
-     * The pieces of a segment's initialisation, if it has one, by the playlist that lists it. A live playlist's last segment does
-     * not tell its track, since that may be an advert or a gap. One that has just left its playlist has the oldest, and null
-     * if its own may have left too.
+     * The name of the file that is just this segment: a playlist's, if an MPD has one too. One from an earlier publisher was not
+     * compared, and has none.
      */
     @Nullable
-    List<Piece> initialization(int track, String name) {
-        List<Piece> oldest = List.of();
-        for (var entry : index.playlists().entrySet()) {
-            String playlist = entry.getKey();
-            String text = entry.getValue();
-            int first = text.indexOf(MAP);
-            // A playlist of key frames has a map even for MPEG-TS, whose whole segments need none.
-            if (first < 0 || text.contains("#EXT-X-I-FRAMES-ONLY")) {
-                continue;
-            }
-            int listed = find(playlist, text, name);
-            if (listed >= 0) {
-                return listed < first ? List.of() : file(playlist, lineAt(text, text.lastIndexOf(MAP, listed)));
-            }
-            if (beginsOn(track, playlist, text)) {
-                oldest = file(playlist, lineAt(text, first));
-            }
-        }
-        return oldest.isEmpty() || !hasAssetLeft() ? oldest : null;
-    }
-
-    /** A file stays in the index for as long as the segments that left with it. An MPD has names of its own for the same pieces. */
-    private boolean hasAssetLeft() {
-        Set<Long> current = index.playlists().entrySet().stream()
-                .flatMap(manifest -> namesIn(manifest.getKey(), manifest.getValue()))
-                .flatMap(name -> index.files().getOrDefault(name, List.of()).stream())
-                .map(piece -> piece.key(title.id()))
-                .collect(Collectors.toSet());
-        return index.files().values().stream()
-                .flatMap(List::stream)
-                .anyMatch(piece ->
-                        piece.track() < TrackLayout.FIRST_MEDIA_TRACK && !current.contains(piece.key(title.id())));
-    }
-
-    /** Of an MPD, only its last period's initialisations. An earlier one's may be a map that a playlist has dropped. */
-    private static Stream<String> namesIn(String path, String text) {
-        Stream<String> uris = TitleIndex.isMpd(text)
-                ? new LiveMpd(text).periods().getLast().initializations()
-                : PlaylistLine.split(text).stream().map(line -> Objects.requireNonNullElse(line.uri(), ""));
-        return uris.map(uri -> resolve(path, uri));
-    }
-
-    private boolean beginsOn(int track, String playlist, String text) {
-        return text.lines()
-                .map(line -> new PlaylistLine(0, line))
-                .filter(PlaylistLine::isUri)
-                .flatMap(line -> file(playlist, line).stream())
-                .limit(1)
-                .anyMatch(piece -> piece.track() == track);
+    String nameOf(long segment) {
+        return index.files().entrySet().stream()
+                .filter(file -> file.getValue().size() == 1
+                        && file.getValue().getFirst().key(title.id()) == segment
+                        && file.getValue().getFirst().edition() == Piece.OWN
+                        && file.getValue().getFirst().offset() == 0)
+                .map(Map.Entry::getKey)
+                .min(Comparator.comparing(Contents::isTimed))
+                .orElse(null);
     }
 
     List<Piece> file(String playlist, PlaylistLine line) {

@@ -1,9 +1,13 @@
 package hearthcast.box.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hearthcast.client.index.FallbackUrl;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.Uris;
+import hearthcast.common.io.Crc;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -49,7 +53,7 @@ record Target(
      */
     static final String PLAIN = "plain";
 
-    /** A segment that brings its rung's initialisation, which no published file does. */
+    /** A segment that brings its rung's initialisation, which no published file does. A {@linkplain #mp4 map's tag} may follow. */
     static final String MP4 = "mp4";
 
     /** The same, but always of the rung that it names: see {@link VlcPlaylist}. */
@@ -142,7 +146,16 @@ record Target(
 
     /** Whether it is an automatic stream's by its playlist's word, whatever names the package has. */
     boolean isSurelyAuto() {
-        return isAuto() && (auto.equals(PLAIN) || auto.equals(MP4) || auto.equals(OPENING));
+        return isAuto() && (auto.equals(PLAIN) || isMp4() || auto.equals(OPENING));
+    }
+
+    boolean isMp4() {
+        return auto.equals(MP4) || auto.startsWith(MP4 + "-");
+    }
+
+    /** For a live segment with the map of this name. The index has both for minutes after its playlist has stopped pairing them. */
+    static String mp4(String map) {
+        return MP4 + "-" + HexFormat.of().toHexDigits(Crc.of(map.getBytes(UTF_8)));
     }
 
     /** The published file that an automatic stream's URL stands for. */

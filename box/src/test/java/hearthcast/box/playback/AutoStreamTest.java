@@ -318,6 +318,7 @@ class AutoStreamTest {
         for (int rung = 0; rung < 2; rung++) {
             Files.write(folder.resolve("v" + rung + "/later.mp4"), files("v0/init_0.mp4", "v1/init_1.mp4"));
         }
+        List<String> listed = links("tv/v0/hearthcast-auto-index.m3u8");
         for (int last = SEGMENTS; last < 2 * SEGMENTS; last++) {
             for (int rung = 0; rung < 2; rung++) {
                 Files.write(folder.resolve("v" + rung + "/" + last + ".seg"), files("v" + rung + "/3.seg"));
@@ -331,18 +332,17 @@ class AutoStreamTest {
             stream.poll(cluster, 1_000_000 + 1_000L * (last - SEGMENTS + 1));
             cluster.get("tv/v0/hearthcast-auto-index.m3u8");
             if (last == SEGMENTS) {
-                assertThat(cluster.get("tv/v0/hearthcast-auto-0.seg").body())
-                        .isEqualTo(files("v0/init_0.mp4", "v0/0.seg"));
+                assertThat(cluster.get(listed.getFirst()).body()).isEqualTo(files("v0/init_0.mp4", "v0/0.seg"));
             }
         }
 
         assertThat(cluster.text("tv/v0/index.m3u8")).doesNotContain("init_0");
         assertThat(cluster.get("tv/v0/3.seg").statusCode()).isEqualTo(200);
-        assertThat(cluster.get("tv/v0/hearthcast-auto-3.seg").body())
-                .as("by the playlist before")
-                .isEqualTo(files("v0/init_0.mp4", "v0/3.seg"));
         cluster.restartGateway();
-        assertThat(cluster.get("tv/v0/hearthcast-auto-3.seg").statusCode()).isEqualTo(404);
+        assertThat(cluster.get(listed.get(3)).body()).isEqualTo(files("v0/init_0.mp4", "v0/3.seg"));
+        assertThat(cluster.get("tv/v0/hearthcast-auto-3.seg").statusCode())
+                .as("its URL does not name the map")
+                .isEqualTo(503);
     }
 
     @Test

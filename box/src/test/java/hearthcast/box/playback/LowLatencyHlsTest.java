@@ -153,7 +153,7 @@ class LowLatencyHlsTest extends PartedStage {
     }
 
     @ParameterizedTest
-    @CsvSource({"'a ', 200", "'b ', 404"})
+    @CsvSource({"'a ', 200", "'b ', 503"})
     void afterATakeoverTheHintedPartIsTheRestOfItsSegmentUnlessThatIsAnother(String first, int status)
             throws Exception {
         part(3, 0, HIGH, Role.INNER, first);
@@ -304,7 +304,7 @@ class LowLatencyHlsTest extends PartedStage {
         assertThat(home.text("tv/hearthcast-auto-part-2-3-1.m4s")).isEqualTo("300 ");
 
         home.restartGateway();
-        assertThat(home.get("tv/hearthcast-auto-part-2-3-1.m4s").statusCode()).isEqualTo(404);
+        assertThat(home.get("tv/hearthcast-auto-part-2-3-1.m4s").statusCode()).isEqualTo(503);
     }
 
     @Test

@@ -2,6 +2,7 @@ package hearthcast.box.playback;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hearthcast.client.index.PartRecord;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TitleIndex.Rung;
 import hearthcast.client.index.TrackLayout;
@@ -15,6 +16,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -33,6 +35,9 @@ abstract class PartedStage extends ChannelStage {
     final MemoryCluster home = new MemoryCluster();
 
     private int indexes;
+
+    /** What the next indexes say of both rungs' earlier parts. */
+    private final List<PartRecord> records = new ArrayList<>();
 
     /** With segments 0 to 2. */
     void goOnAir(String entry) throws IOException {
@@ -79,9 +84,14 @@ abstract class PartedStage extends ChannelStage {
         passOn(Map.of(TOP_TRACK, parts, LOW_TRACK, parts));
     }
 
+    void record(PartRecord record) {
+        records.add(record);
+    }
+
     void end() throws IOException {
         encoder.end(HIGH, LOW);
         pass(10_000);
+        record(PartRecord.empty(3, 0));
         passOn(Map.of());
     }
 
@@ -102,16 +112,10 @@ abstract class PartedStage extends ChannelStage {
         List<Rung> rungs = plain.rungs().stream()
                 .map(rung -> new Rung(rung.track(), rung.kbps(), rung.hasLower(), rung.hasLower()))
                 .toList();
+        Map<String, String> notes = new HashMap<>(TrackParts.notes(plain.playlists(), parts));
+        IntStream.of(TOP_TRACK, LOW_TRACK).forEach(track -> notes.putAll(PartRecord.note(track, records)));
         TitleIndex index = new TitleIndex(
-                plain.entry(),
-                plain.playlists(),
-                plain.files(),
-                rungs,
-                plain.hasEnded(),
-                0,
-                Map.of(),
-                false,
-                TrackParts.notes(plain.playlists(), parts));
+                plain.entry(), plain.playlists(), plain.files(), rungs, plain.hasEnded(), 0, Map.of(), false, notes);
         home.stored.put(SegmentKey.of(0, TrackLayout.INDEX_TRACK, indexes++), index.toBytes());
         Title title = cluster.current("tv");
         List<Track> tracks = new ArrayList<>(title.tracks());

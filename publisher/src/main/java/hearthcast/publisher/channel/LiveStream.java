@@ -1,6 +1,7 @@
 package hearthcast.publisher.channel;
 
 import hearthcast.BadInput;
+import hearthcast.client.index.MixedTracks;
 import hearthcast.client.index.Pages;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
@@ -366,6 +367,7 @@ public final class LiveStream {
         source.adopt(from);
         offeredIndexes = indexes.next();
         live.parts.adopt(title, index, destination.store());
+        live.notes.putAll(MixedTracks.note(title, index.rungs(), index.notes()));
         live.parts.startAfter(indexes.next());
         changedAtMs = nowMs;
         trimmedAtMs = nowMs;
@@ -637,7 +639,9 @@ public final class LiveStream {
                 .filter(rung -> rung.track() < offeredTracks)
                 .toList();
         Map<String, String> notes = new HashMap<>(live.files.notes());
+        live.notes.putAll(MixedTracks.note(listing().title(), rungs, live.notes));
         notes.putAll(live.notes);
+        notes.putAll(live.parts.records(listing().title(), ended));
         if (listing().title().hasParts() && !ended) {
             List<Integer> current = tracks().stream().map(LiveTrack::track).toList();
             notes.putAll(TrackParts.notes(

@@ -96,6 +96,7 @@ public final class LiveParts {
 
     private final Consumer<String> notices;
     private final Map<Integer, Lane> lanes = new HashMap<>();
+    private final PartRecords records = new PartRecords();
     private @Nullable Opening opening;
     private long firstNumber;
 
@@ -139,13 +140,16 @@ public final class LiveParts {
     /** This publisher is to carry on that edition from that index. */
     public void adopt(Title listed, TitleIndex index, EditionStore origins) {
         isAdmitted = listed.hasParts();
+        records.adopt(listed.id(), index);
         Map<Integer, TrackParts> stated = TrackParts.in(index);
         inherited = track -> {
             TrackParts last = stated.get(track);
             return last == null
                     ? null
-                    : Remnant.leftAt(
-                            number -> origins.readPart(SegmentKey.of(listed.id(), Track.partsOf(track), number)), last);
+                    : records.read(
+                            track,
+                            number -> origins.readPart(SegmentKey.of(listed.id(), Track.partsOf(track), number)),
+                            last);
         };
     }
 
@@ -177,7 +181,7 @@ public final class LiveParts {
     /** This publisher writes that edition, and the origins have confirmed so many indexes of it. Call it as those change. */
     public synchronized void open(Title listed, int indexes, Outlet outlet) {
         opening = new Opening(listed, Math.min(Integer.MAX_VALUE, (long) indexes * NUMBERS_PER_INDEX), outlet);
-
+        records.writeFor(listed.id());
         lanes.values().forEach(this::followLead);
     }
 
@@ -189,6 +193,17 @@ public final class LiveParts {
             int longestUs = lane.lead.source().isTargetBinding() ? lane.targetUs : Integer.MAX_VALUE;
             lane.wasWhole = isOpen() && lane.series.settle(sequence, content, durationMs * 1_000L, longestUs);
         }
+        if (records.onTaken(track, sequence, lane != null && lane.wasWhole, lane != null)) {
+            IntFunction<@Nullable Remnant> reader = inherited;
+            Ambient.here().start("inherited-parts", () -> {
+                var _ = reader.apply(track);
+            });
+        }
+    }
+
+    /** For an index: what parts its recent segments have had. */
+    public Map<String, String> records(Title listed, boolean hasEnded) {
+        return records.notes(listed, hasEnded);
     }
 
     /**
@@ -336,6 +351,7 @@ public final class LiveParts {
 
     private PartSeries newSeries(int track, PartSender sender) {
         return new PartSeries(firstNumber, () -> ladderOf(track), (number, content) -> {
+            records.onSent(track, number, content);
             if (opening != null && number < opening.ceiling && isOpen() && opening.listed.hasParts(track)) {
                 sender.send(SegmentKey.of(opening.listed.id(), Track.partsOf(track), (int) number), content);
             }
