@@ -58,7 +58,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Feeds: relays subscribe](feeds.md)
 - [Following a channel: the edge from relays, and deltas](following-a-channel.md)
 - [Premiere: a throng on a title that no box has](premiere.md)
-- [Parts: from origins to viewers](parts.md), [publishing them](publishing-parts.md), and [low latency at the gateway](low-latency-players.md)
+- [Parts: from origins to viewers](parts.md), [publishing them](publishing-parts.md), [low latency at the gateway](low-latency-players.md), and [answering what was listed](answering-listed-urls.md)
 - [Players at the edge, through restarts and takeovers](edge-through-faults.md)
 
 ## Between homes

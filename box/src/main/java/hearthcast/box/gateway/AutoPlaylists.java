@@ -135,10 +135,7 @@ final class AutoPlaylists {
                 String uri = Objects.requireNonNullElse(line.uri(), "");
                 switch (line.tag()) {
                     case "EXT-X-BYTERANGE" -> isRange = true;
-                    case "EXT-X-MAP" ->
-                        auto = isLive && line.attribute("BYTERANGE") == null
-                                ? Target.mp4(Rungs.resolve(path, uri))
-                                : Target.MP4;
+                    case "EXT-X-MAP" -> auto = Target.MP4 + (isLive ? Target.mapTag(path, line) : "");
                     case "EXT-X-KEY" -> isEncrypted = !"NONE".equals(line.attribute("METHOD"));
                     default -> {}
                 }

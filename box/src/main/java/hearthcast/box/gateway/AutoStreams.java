@@ -39,7 +39,7 @@ final class AutoStreams {
                         AutoPlaylists.top(document, target.path(), rungs, request.player(), !isAuto), query);
             }
             if (request.isVlc() && !isAuto && VlcPlaylist.isNeededFor(document)) {
-                return new Found.Text(document.edited(VlcPlaylist::new), query);
+                return new Found.Text(document.edited(() -> new VlcPlaylist(target.path(), title.live())), query);
             }
             return isAuto && !document.isXml()
                     ? new Found.Text(
@@ -91,7 +91,7 @@ final class AutoStreams {
             mixture.onMapAsked(caller);
         }
         Contents last = titles.open(title).lastIndex();
-        if (asked.isSurelyAuto() && !asked.isMp4()) {
+        if (asked.isSurelyAuto() && !asked.is(Target.MP4)) {
             return asked.published();
         } else if (last == null) {
             return asked.isAuto() ? null : asked;
@@ -140,7 +140,7 @@ final class AutoStreams {
         long key = top.playback().key(piece);
         try (Memory.Share room =
                 memory.take(key, piece.length(), request.patience().left())) {
-            boolean isOpening = request.target().auto().equals(Target.OPENING);
+            boolean isOpening = request.target().is(Target.OPENING);
             boolean hasChoice = !isOpening
                     && top.pieces().size() == 1
                     && piece.edition() == Piece.OWN

@@ -6,7 +6,10 @@ import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.Uris;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Names a title's fallback in its top playlist as a second pathway, so that a player outlives this box.
@@ -20,6 +23,8 @@ final class Backups {
     private static final String FALLBACK = "fallback";
     private static final String STEERING = "hearthcast-steering.json";
     private static final List<String> GROUPS = List.of("GROUP-ID", "AUDIO", "VIDEO", "SUBTITLES");
+
+    private static final Pattern MAP_LINE = Pattern.compile("(?m)^" + Rungs.MAP + ".*");
 
     /** A shortage shows after one attempt, and the player has to hear of it well before its request fails. */
     private static final int STEERING_LASTS_S = 2;
@@ -35,10 +40,16 @@ final class Backups {
         return "{\"VERSION\":1,\"TTL\":%s,\"PATHWAY-PRIORITY\":[\"%s\"]}".formatted(STEERING_LASTS_S, pathways);
     }
 
-    /** A manifest that cannot name it, or has pathways of its own, is left as it is. */
-    static Document addTo(Document document, FallbackUrl fallback, Request request) {
-        if (request.player() != Player.SCRIPT || !document.listsPlaylists()) {
+    /**
+     * A manifest that cannot name it, or has pathways of its own, is left as it is.
+     *
+     * @param linksQuery what its relative URIs are sent with
+     */
+    static Document addTo(Document document, String linksQuery, FallbackUrl fallback, Request request) {
+        if (request.player() != Player.SCRIPT || document.isXml()) {
             return document;
+        } else if (!document.listsPlaylists()) {
+            return withOwnMaps(document, linksQuery, fallback, request);
         }
         Target target = request.target();
         String folder = Uris.encodePath(target.path().substring(0, target.path().lastIndexOf('/') + 1));
@@ -78,6 +89,28 @@ final class Backups {
             added.append(onPathway(copy, FALLBACK));
         }
         return Document.of(own.append(added).toString());
+    }
+
+    /**
+     * Shaka Player resolves a map's URI against both pathways, sorts the results in place as it compares maps, and asks the first. So
+     * where the fallback's URL would come first, a map gets this gateway's whole URL. A player whose box has died reads its next
+     * playlist from the fallback, with that one's maps.
+     */
+    private static Document withOwnMaps(Document playlist, String query, FallbackUrl fallback, Request request) {
+        String origin = request.origin();
+        if (origin == null || (origin + "/").compareTo(fallback.folder().toLowerCase(Locale.ROOT)) < 0) {
+            return playlist;
+        }
+        Target target = request.target();
+        String path = target.title() + "/" + target.path();
+        String folder = origin + "/" + Uris.encodePath(path.substring(0, path.lastIndexOf('/') + 1));
+        return playlist.edited(() -> text -> MAP_LINE.matcher(text).replaceAll(found -> {
+            PlaylistLine map = new PlaylistLine(0, found.group());
+            String uri = map.uri();
+            boolean isOwn = uri != null && Uris.isPlainRelative(uri);
+            return Matcher.quoteReplacement(
+                    isOwn ? map.withUri(folder + Uris.withQuery(uri, query)).text() : map.text());
+        }));
     }
 
     private static String onPathway(PlaylistLine line, String pathway) {

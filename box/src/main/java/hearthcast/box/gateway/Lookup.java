@@ -62,7 +62,7 @@ final class Lookup {
         if (auto.equals(Target.PLAIN)) {
             return List.of();
         }
-        List<Piece> named = assets().filter(file -> Target.mp4(file.getKey()).equals(auto))
+        List<Piece> named = assets().filter(file -> auto.endsWith(Target.mapTag(file.getKey())))
                 .map(Map.Entry::getValue)
                 .findAny()
                 .orElse(null);

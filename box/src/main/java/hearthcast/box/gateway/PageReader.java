@@ -165,8 +165,10 @@ final class PageReader {
     /** A manifest's whole text. */
     Iterable<String> parts(Title title, TitleIndex index, String path, Patience patience)
             throws Unavailable, InterruptedException {
-        return withPages(Document.of(index.playlists().getOrDefault(path, "")), title, index, patience)
-                .parts();
+        String head = index.playlists().getOrDefault(path, "");
+        return index.pages().texts().isEmpty()
+                ? List.of(head)
+                : withPages(Document.of(head), title, index, patience).parts();
     }
 
     /** An MPD that players keep through an outage may mark a page that the index no longer lists. */

@@ -58,7 +58,7 @@ final class PartFinder {
     /** Null if it cannot be had. One that relays have dropped is quicker to cut, and origins may have forgotten it too. */
     @Nullable
     Media find(Patience patience) throws Unavailable, InterruptedException {
-        Media media = parts.covers(parts.rung(name), name.segment()) ? null : cut(patience);
+        Media media = parts.isNear(name) ? null : cut(patience);
         media = media != null ? media : byNumber(name, patience);
         if (media == null) {
             awaitListing(patience);

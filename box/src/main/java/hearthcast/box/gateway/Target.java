@@ -3,6 +3,7 @@ package hearthcast.box.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.index.FallbackUrl;
+import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.Uris;
 import hearthcast.common.io.Crc;
@@ -53,7 +54,7 @@ record Target(
      */
     static final String PLAIN = "plain";
 
-    /** A segment that brings its rung's initialisation, which no published file does. A {@linkplain #mp4 map's tag} may follow. */
+    /** A segment that brings its rung's initialisation, which no published file does. */
     static final String MP4 = "mp4";
 
     /** The same, but always of the rung that it names: see {@link VlcPlaylist}. */
@@ -146,16 +147,26 @@ record Target(
 
     /** Whether it is an automatic stream's by its playlist's word, whatever names the package has. */
     boolean isSurelyAuto() {
-        return isAuto() && (auto.equals(PLAIN) || isMp4() || auto.equals(OPENING));
+        return isAuto() && (auto.equals(PLAIN) || is(MP4) || is(OPENING));
     }
 
-    boolean isMp4() {
-        return auto.equals(MP4) || auto.startsWith(MP4 + "-");
+    /** Whether its {@link #auto} is this, with or without a {@linkplain #mapTag map's tag}. */
+    boolean is(String kind) {
+        return auto.equals(kind) || auto.startsWith(kind + "-");
     }
 
-    /** For a live segment with the map of this name. The index has both for minutes after its playlist has stopped pairing them. */
-    static String mp4(String map) {
-        return MP4 + "-" + HexFormat.of().toHexDigits(Crc.of(map.getBytes(UTF_8)));
+    /**
+     * Follows {@link #MP4} or {@link #OPENING} for a live segment with the map of this name. The index has both for minutes after
+     * its playlist has stopped pairing them.
+     */
+    static String mapTag(String map) {
+        return "-" + HexFormat.of().toHexDigits(Crc.of(map.getBytes(UTF_8)));
+    }
+
+    /** The same for a line of this playlist. A range of a file has none. */
+    static String mapTag(String playlist, PlaylistLine map) {
+        String uri = map.uri();
+        return uri == null || map.attribute("BYTERANGE") != null ? "" : mapTag(Rungs.resolve(playlist, uri));
     }
 
     /** The published file that an automatic stream's URL stands for. */

@@ -13,6 +13,9 @@ final class VlcPlaylist implements UnaryOperator<String> {
     /** The lines since the last segment that was no gap. */
     private final StringBuilder held = new StringBuilder();
 
+    private final String path;
+    private final boolean isLive;
+    private String mapTag = "";
     private boolean hasSegment;
     private boolean isMp4;
     private boolean isEncrypted;
@@ -21,6 +24,11 @@ final class VlcPlaylist implements UnaryOperator<String> {
 
     /** Whether no segment has come since the last discontinuity. */
     private boolean isOpening;
+
+    VlcPlaylist(String path, boolean isLive) {
+        this.path = path;
+        this.isLive = isLive;
+    }
 
     static boolean isNeededFor(Document head) {
         return !head.isXml() && (head.text().contains(Rungs.MAP) || head.text().contains("#EXT-X-GAP"));
@@ -31,7 +39,10 @@ final class VlcPlaylist implements UnaryOperator<String> {
         StringBuilder text = new StringBuilder();
         for (PlaylistLine line : PlaylistLine.split(lines)) {
             switch (line.tag()) {
-                case "EXT-X-MAP" -> isMp4 = true;
+                case "EXT-X-MAP" -> {
+ isMp4 = true;
+ mapTag = isLive ? Target.mapTag(path, line) : "";
+ }
                 case "EXT-X-KEY" -> isEncrypted = !"NONE".equals(line.attribute("METHOD"));
                 case "EXT-X-DISCONTINUITY" -> isOpening = true;
                 case "EXT-X-GAP" -> isGap = true;
@@ -55,7 +66,7 @@ final class VlcPlaylist implements UnaryOperator<String> {
     private String uriOf(PlaylistLine segment) {
         boolean bringsMap = isMp4 && isOpening && !isEncrypted && !isRange;
         return bringsMap && Uris.isPlainRelative(segment.text().strip())
-                ? Target.marked(AutoPlaylists.renamed(segment.text()), Target.OPENING)
+                ? Target.marked(AutoPlaylists.renamed(segment.text()), Target.OPENING + mapTag)
                 : segment.text();
     }
 }

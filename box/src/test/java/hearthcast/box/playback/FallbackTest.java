@@ -149,6 +149,30 @@ class FallbackTest {
     }
 
     @Test
+    void aScriptThatSortsAMapsUrlsFindsOnlyTheGatewaysUnlessThatComesFirstAnyway() throws Exception {
+        Path rung = folder.resolve("v 1/index.m3u8");
+        Files.writeString(rung, Files.readString(rung).replace("#EXTINF", "#EXT-X-MAP:URI=\"i.mp4\"\n#EXTINF"));
+        Files.writeString(rung.resolveSibling("i.mp4"), "init");
+        int id = cluster.publish(folder.resolve("master.m3u8"), "film").id();
+        String playlist = "film/v%201/index.m3u8?token=a";
+        String map = "i.mp4?token=a&hearthcast-edition=" + id + "\"\n";
+
+        cluster.fallbacks.put(id, FallbackUrl.parse("http://10.0.0.1/f/"));
+        assertThat(cluster.get(playlist, "User-Agent", "Mozilla/5.0").body())
+                .asString()
+                .contains("URI=\"" + cluster.url("film/v%201/") + map, "\n0.ts?token=a");
+        assertThat(cluster.get(playlist, "User-Agent", "Mozilla/5.0", "X-Forwarded-Host", "tv.example")
+                        .body())
+                .asString()
+                .contains("URI=\"" + map);
+
+        cluster.fallbacks.put(id, FallbackUrl.parse("https://cdn.example/f/"));
+        assertThat(cluster.get(playlist, "User-Agent", "Mozilla/5.0").body())
+                .asString()
+                .contains("URI=\"" + map);
+    }
+
+    @Test
     void playersThatMightUseItInAShortageAreNotTold() throws Exception {
         for (String agent : List.of("Lavf/59", "ExoPlayerLib/2.19", "Mozilla/5.0")) {
             assertThat(cluster.get("film/master.m3u8", "User-Agent", agent, "Sec-Fetch-Dest", "video")

@@ -153,6 +153,39 @@ class LowLatencyDashTest extends PartedStage {
         }
     }
 
+    @Test
+    void aGatewayThatHasJustStartedSendsASegmentThatAnotherListedAsItGrew() throws Exception {
+        begin("a ").close();
+        home.restartGateway();
+
+        try (InputStream growing = connect("tv/hearthcast-live/0/2/6.m4s")) {
+            assertThat(growing.readNBytes(2)).asString(UTF_8).isEqualTo("a ");
+            part(3, 1, HIGH);
+            part(3, 2, HIGH);
+            list(3);
+            assertThat(growing.readAllBytes()).asString(UTF_8).isEqualTo("900 3");
+        }
+        assertThat(home.get("tv/hearthcast-live/0/2/7.m4s").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void andKnowsOneThatWasAbandoned() throws Exception {
+        begin("a ").close();
+        restart();
+        home.restartGateway();
+
+        assertThat(home.get("tv/hearthcast-live/0/2/6.m4s").statusCode()).isEqualTo(204);
+    }
+
+    @Test
+    void aNameFarAheadDoesNotChangeWhichRungIsFollowed() throws Exception {
+        assertThat(home.get("tv/hearthcast-part-3-999999999-0.m4s").statusCode()).isEqualTo(404);
+        part(3, 0, HIGH);
+
+        assertThat(home.text("tv/hearthcast-part-2-3-0.m4s")).isEqualTo("a ");
+        assertThat(home.text("tv/top.mpd")).contains("<S d=\"2\" t=\"6\"/>");
+    }
+
     /** The new run begins a second after the last whole segment, and its parts are stated under the old numbers. */
     private void restart() throws IOException {
         encoder.restart("b", 7);
@@ -165,6 +198,10 @@ class LowLatencyDashTest extends PartedStage {
         while (!home.text("tv/top.mpd").contains("<S d=\"2\" t=\"6\"/>")) {
             Thread.sleep(20);
         }
+        return connect(path);
+    }
+
+    private InputStream connect(String path) throws IOException {
         return URI.create(home.url(path)).toURL().openConnection(Proxy.NO_PROXY).getInputStream();
     }
 

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.box.gateway.GatewayCounter;
 import hearthcast.client.directory.Played.Count;
 import hearthcast.client.index.Browser;
+import hearthcast.client.index.PartRecord;
+import hearthcast.client.index.TrackParts.Stated;
+import hearthcast.common.io.Crc;
 import hearthcast.core.catalog.PartHeader.Role;
 import hearthcast.core.catalog.SegmentKey;
 import java.time.Duration;
@@ -305,6 +308,49 @@ class LowLatencyHlsTest extends PartedStage {
 
         home.restartGateway();
         assertThat(home.get("tv/hearthcast-auto-part-2-3-1.m4s").statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void itsSecondPartNeedsNoFirstIfTheSegmentBeganAfterTheGateway() throws Exception {
+        list(3);
+        part(4, 0, HIGH, LOW);
+        part(4, 1, HIGH, LOW);
+
+        String second = home.text("tv/hearthcast-auto-part-2-4-1.m4s");
+
+        assertThat(second).isIn("900 ", "300 ");
+        assertThat(home.text("tv/hearthcast-auto-part-2-4-0.m4s")).isEqualTo("init aa ");
+        assertThat(home.text("tv/hearthcast-auto-part-2-4-1.m4s")).isEqualTo(second);
+    }
+
+    @Test
+    void norDoesItLoseItsRungWhenOtherTitlesPushOutTheChannel() throws Exception {
+        part(3, 0, LOW);
+        assertThat(home.text("tv/hearthcast-auto-part-2-3-0.m4s")).isEqualTo("init aa ");
+        part(3, 0, HIGH);
+        part(3, 1, HIGH, LOW);
+        encoder.write("film.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n900-1.m4s\n#EXT-X-ENDLIST\n");
+        home.nextTitle.set(1);
+        for (int film = 0; film < 9; film++) {
+            home.publish(encoder.folder.resolve("film.m3u8"), "film" + film);
+            assertThat(home.text("film" + film + "/film.m3u8")).contains("900-1.m4s");
+        }
+
+        assertThat(home.text("tv/hearthcast-auto-part-2-3-1.m4s")).isEqualTo("300 ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'a ', 200, 200", "'b ', 503, 404"})
+    void aGatewayThatSawNoneOfAnUnconfirmedSegmentGoesByItsRecord(String first, int listed, int hinted)
+            throws Exception {
+        record(PartRecord.empty(3, 3 * PARTS).with(new Stated(2, 667_000, true), Crc.of(first.getBytes(UTF_8))));
+        list(3, 2, 2);
+        home.restartGateway();
+
+        assertThat(home.get("tv/hearthcast-part-2-3-0.m4s").statusCode()).isEqualTo(listed);
+        assertThat(home.get("tv/hearthcast-part-2-3-1.m4s").statusCode()).isEqualTo(hinted);
+        assertThat(home.text("tv/hearthcast-part-2-3-1.m4s").equals("900 3")).isEqualTo(hinted == 200);
+        assertThat(home.get("tv/hearthcast-part-2-3-2.m4s").statusCode()).isEqualTo(404);
     }
 
     @Test

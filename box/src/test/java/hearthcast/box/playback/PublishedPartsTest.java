@@ -5,6 +5,7 @@ import static hearthcast.server.control.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.index.PartRecord;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.TrackParts;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a low-latency source becomes at the origins. Its part target is a minute, so that no wait runs out on a busy machine. */
 class PublishedPartsTest extends ChannelStage {
@@ -132,6 +134,64 @@ class PublishedPartsTest extends ChannelStage {
                                 : cluster.text("tv/" + kept.reference().path()) + " " + kept.durationMs())
                 .isEqualTo(areForgotten ? "a gap" : "b0 1000");
         assertThat(index().notes()).containsEntry(TrackParts.NEXT_NOTE + "v.m3u8", text.contains("x.m4s") ? "4" : "3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anyGatewayGivesAPartOfAnUnfinishedSegmentAfterOriginsHaveForgottenIt(boolean hasAnotherPublisher)
+            throws Exception {
+        LiveChannel first = goOnAir();
+        part("b0");
+        awaitParts("1.0 INNER b0");
+        if (hasAnotherPublisher) {
+            running.remove(first);
+            start(encoder, "v.m3u8", true);
+            pass(SEGMENT_MS);
+        }
+        playlist = HEAD;
+        segment("x");
+        segment("y");
+        pass(3 * SEGMENT_MS);
+        cluster.signedParts.forEach(cluster.stored::remove);
+
+        assertThat(cluster.text("tv/hearthcast-part-2-1-0.m4s")).isEqualTo("b0");
+        assertThat(cluster.get("tv/hearthcast-part-2-1-1.m4s").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void andAnyPartOfTheLastTwoMinutesEvenAfterTheEnd() throws Exception {
+        goOnAir();
+        segment("b");
+        awaitParts("1.0 INNER b0", "1.1 LAST b1");
+        pass(SEGMENT_MS);
+        for (int later = 0; later < 55; later++) {
+            segment("later" + later);
+            pass(SEGMENT_MS);
+        }
+        cluster.signedParts.forEach(cluster.stored::remove);
+        assertThat(cluster.text("tv/hearthcast-part-2-1-1.m4s")).isEqualTo("b1");
+        assertThat(cluster.get("tv/hearthcast-part-2-1-2.m4s").statusCode()).isEqualTo(404);
+
+        encoder.write("v.m3u8", playlist + "#EXT-X-ENDLIST\n");
+        pass(10_000);
+        assertThat(index().hasEnded()).isTrue();
+        cluster.restartGateway();
+        assertThat(cluster.text("tv/hearthcast-part-2-1-1.m4s")).isEqualTo("b1");
+        assertThat(cluster.get("tv/hearthcast-part-2-57-0.m4s").statusCode())
+                .as("the last hint")
+                .isEqualTo(404);
+    }
+
+    @Test
+    void anOlderOneIsNotDeniedWhileItsSegmentIsListed() throws Exception {
+        goOnAir();
+        for (int later = 0; later < 70; later++) {
+            segment("later" + later);
+            pass(SEGMENT_MS);
+        }
+
+        assertThat(PartRecord.in(index()).get(TRACK)).hasSize(60);
+        assertThat(cluster.get("tv/hearthcast-part-2-1-1.m4s").statusCode()).isEqualTo(503);
     }
 
     @ParameterizedTest

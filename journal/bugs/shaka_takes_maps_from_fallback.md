@@ -1,0 +1,13 @@
+# Shaka Player took initialisation segments from the fallback on a healthy cluster
+
+**Found by** a model that tried the pilot as a new operator.
+
+**How it showed.** At each change of rung the CDN was asked for the initialisation, unverified. A wrong file there stopped the film.
+
+**Cause.** Shaka Player 5.3.8 resolves a map's URI against both pathways. `InitSegmentReference.equal` then sorts that list in place, so whichever URL comes first in the alphabet is asked. `http:` comes before `https:`, so it takes a fallback on plain HTTP, or a gateway behind a proxy with TLS.
+
+**Fix.** Where the fallback's URL would come first, a script's playlist gives each map the gateway's whole URL, by the request's `Host` and `X-Forwarded-Proto`. Shaka Player reads a rung's playlist again at each change, so one whose box has died gets the fallback's maps. A `data:` URI would be shut out by a page's security policy, and a name that the CDN lacks would still be asked for there.
+
+**Cost.** A proxy that speaks HTTP/1.1 and replaces `Host` has to send `X-Forwarded-Host`, if the fallback is on plain HTTP. Behind one that does, or that speaks HTTP/1.0, maps stay relative and the fault remains.
+
+**Test.** `FallbackTest.aScriptThatSortsAMapsUrlsFindsOnlyTheGatewaysUnlessThatComesFirstAnyway`.
