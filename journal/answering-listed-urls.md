@@ -7,8 +7,7 @@ A part's name has a track, a segment and a place. Its bytes were found through t
 the one rung that it had followed, and the names that it had put into MPDs. Whenever they failed, the answer was 404. A segment's map was looked up
 in three ways, of which one read pages, and none knew that an MPD has other names for the same bytes.
 
-In 400 random broadcasts, 10 failed first on a listed part's 404, 3 on an older part's, and 1 on a part's map. With this change alone those were 1, 0 and 0.
-The one was a part that its playlist should not have listed.
+In 400 random broadcasts, 10 failed first on a listed part's 404, 3 on an older part's, and 1 on a part's map. With this change those were 1, 0 and 0.
 
 ## What a part's name means
 

@@ -6,7 +6,6 @@ Each of these was seen once, and not traced or repeated. [The leads](leads.md#wi
 
 | What happened | When |
 |---|---|
-| A low-latency part got 404, though it had been listed or other homes got it. That was in [eight runs](checks-of-0.7.0.md), and was not traced. In virtual time, a rendition's part still plays seven segments later. An automatic stream's gets 404 unless its segment's first part was fetched, which may be the cause. | The player was about 15 s behind |
 | `status` called servers down after 4 s, twice, though they were probably healthy | It was short of CPU itself, in [the upgrade's audit](release-0.7.0.md) |
 | Two rungs had one discontinuity at different numbers | A publisher was killed between their segments, and its successor was on another encoder |
 | Parts reached players up to 29 s late | Sites were cut off from the other servers, among other faults |
