@@ -40,9 +40,9 @@ final class VlcPlaylist implements UnaryOperator<String> {
         for (PlaylistLine line : PlaylistLine.split(lines)) {
             switch (line.tag()) {
                 case "EXT-X-MAP" -> {
- isMp4 = true;
- mapTag = isLive ? Target.mapTag(path, line) : "";
- }
+                    isMp4 = true;
+                    mapTag = isLive ? Target.mapTag(path, line) : "";
+                }
                 case "EXT-X-KEY" -> isEncrypted = !"NONE".equals(line.attribute("METHOD"));
                 case "EXT-X-DISCONTINUITY" -> isOpening = true;
                 case "EXT-X-GAP" -> isGap = true;

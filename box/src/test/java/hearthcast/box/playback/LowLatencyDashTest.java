@@ -179,7 +179,8 @@ class LowLatencyDashTest extends PartedStage {
 
     @Test
     void aNameFarAheadDoesNotChangeWhichRungIsFollowed() throws Exception {
-        assertThat(home.get("tv/hearthcast-part-3-999999999-0.m4s").statusCode()).isEqualTo(404);
+        assertThat(home.get("tv/hearthcast-part-3-999999999-0.m4s").statusCode())
+                .isEqualTo(404);
         part(3, 0, HIGH);
 
         assertThat(home.text("tv/hearthcast-part-2-3-0.m4s")).isEqualTo("a ");
