@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -106,8 +107,8 @@ final class Backups {
         String folder = origin + "/" + Uris.encodePath(path.substring(0, path.lastIndexOf('/') + 1));
         return playlist.edited(() -> text -> MAP_LINE.matcher(text).replaceAll(found -> {
             PlaylistLine map = new PlaylistLine(0, found.group());
-            String uri = map.uri();
-            boolean isOwn = uri != null && Uris.isPlainRelative(uri);
+            String uri = Objects.requireNonNullElse(map.uri(), "");
+            boolean isOwn = !uri.isEmpty() && Uris.isPlainRelative(uri);
             return Matcher.quoteReplacement(
                     isOwn ? map.withUri(folder + Uris.withQuery(uri, query)).text() : map.text());
         }));
