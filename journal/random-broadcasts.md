@@ -79,7 +79,8 @@ From [limits.md](../docs/limits.md) as it was in 0.7.0:
 ## What it sees
 
 On 0.7.0's logic (fe7baa43), **336 of seeds 0 to 999 fail.** The staged control had no tombstones for that, as 0.7.0's had none that a publisher met.
-On eb113f43, after the first fixes of the publisher, 123 of seeds 0 to 499 failed. Both sweeps came before one repair of the drawn MPD, the second of the wrong guesses above.
+Of seeds 0 to 699, 256 fail there, and **143 on 8799df19,** which has the fixes of the publisher and not yet those of the gateway. Of those 143, 103 break a rule about parts, automatic streams or a listed URL. Seven had held in 0.7.0.
+The old sweep came before one repair of the drawn MPD, the second of the wrong guesses above. The gateway's first fixes (e2967453) then closed 15 of the kept stories; no sweep followed them.
 
 A cause counts as found if a drawn seed shrinks to the case's conditions and breaks its rule. That was judged by reading each story beside its case, not by applying each fix alone.
 The dice were written with the cases in view, so this shows that the oracle sees such bugs and that chance reaches them. It does not show that unknown kinds are reached as often.
@@ -158,9 +159,13 @@ None has been shown on real processes yet, beyond those that are cases. What goe
 | An end after gaps is never published | `moments=7 start@0 blackout@500+11100 blackout@10600+2600` |
 | A rendition added without control is refused, if the event ends meanwhile | `moments=17 dash=2 sound=1 start@0 absent@0+30500 control@28500+31000` |
 | liveOrder is out of order | `moments=12 window=40 dash=3 ads=7 library=1 start@0 lag@0+24900` |
+| With HLS and DASH, liveOrder goes back after a cut (seed 206 held in 0.7.0) | `moments=9 dash=2 no-timeline=1 library=1 start@0 cut@2500+28600` |
+| With both, it repeats a segment after a restart (seed 358 held) | `moments=11 dash=2 maps=2 lost=9 library=1 start@0 kill@21500` |
+| The same (seed 691 held) | `moments=20 event=1 dash=3 rungs=1 lost=19 library=1 start@0 absent@8900+25400 kill@36100` |
 
 | Seams differ or are missing | Story |
 |---|---|
+| Rungs' numbers differ after a run that had a gap (seed 615 held in 0.7.0) | `moments=20 rungs=1 ranges=1 gaps=17 start@0 restart@30800 restart@37100` |
 | A rendition that had no segment before the restart has no seam | `moments=12 sound=1 stagger=300 start@0 restart@2200+19600` |
 | A rendition that returns has a seam of its own | `moments=4 event=1 sound=1 subs=1 start@0 absent@3800+300/au` |
 | One that was away misses a seam | `moments=5 subs=1 start@0 restart@2800 absent@3600+600 restart@8000` |
@@ -172,21 +177,8 @@ None has been shown on real processes yet, beyond those that are cases. What goe
 
 | What was listed is denied or changed | Story |
 |---|---|
-| A paused player's parts get 404 | `moments=12 parts=1 start@0 join@12100/pauses` |
-| So do an automatic stream's, after browsing | `moments=4 rungs=1 parts=1 start@0 join@5500/page/auto browse@7900` |
-| And after a restart | `moments=4 rungs=1 parts=1 start@0 join@4200/page/auto reboot@7300` |
-| And those of a single file | `moments=4 rungs=1 parts=1 ranges=1 start@0 join@18000` |
-| And the last ones, beside another rung's gap | `moments=14 rungs=1 parts=1 gaps=14 start@0` |
-| And those of an unfinished segment | `moments=4 parts=1 start@4300 restart@4800/appending` |
-| A growing segment's range gets 404 | `moments=4 dash=1 parts=1 start@0 join@2100/ranged` |
-| So does the segment, after browsing | `moments=4 dash=1 parts=1 start@0 browse@4700` |
-| And another rung's, when the publisher dies | `moments=4 dash=1 rungs=1 parts=1 start@0 kill@7800` |
-| An automatic segment whose map has left gets 404 within two minutes | `moments=15 rungs=1 maps=2 boxes=1 start@0 join@2000/page/auto/pauses pause@58100+13300` |
-| The same, for a lower rung beside DASH | `moments=17 dash=2 rungs=1 maps=2 boxes=1 start@0 join@3500/page/auto shortage@31800+4800` |
-| A played segment gets 204 | `moments=12 dash=1 parts=1 start@0 join@200/rewinds` |
-| So does one that comes later | `moments=6 dash=1 no-timeline=1 rungs=1 subs=1 parts=1 ads=7 start@0` |
-| An automatic part brings a map from before a page | `moments=14 event=1 rungs=1 maps=2 parts=1 start@0 join@3500/page/auto` |
-| Or an old one beside DASH | `moments=11 dash=2 rungs=1 maps=2 parts=1 start@0 join@10200/page/auto` |
+| A segment that old disks lost gets 404, not 503 (seed 620 held in 0.7.0) | `moments=9 dash=1 start@0 outage@17000+8400/old-disk` |
+| An unfinished segment's parts get 404 | `moments=4 parts=1 start@4300 restart@4800/appending` |
 | The last parts are listed under other segments | `moments=4 parts=1 prompt-end=1 start@0 join@2900/page` |
 | So are a single file's | `moments=6 sound=1 parts=1 ranges=1 start@3400` |
 | An unfinished segment's number goes to another | `moments=4 parts=1 start@0 restart@3900/appending` |
@@ -194,7 +186,6 @@ None has been shown on real processes yet, beyond those that are cases. What goe
 | A growing segment moves to the spare's period | `moments=4 dash=1 parts=1 start@0 start@7600/spare` |
 | A growing segment is withdrawn | `moments=4 dash=1 parts=1 start@0 refusals@7000+6400` |
 | The same, when its encoder dies | `moments=5 dash=1 parts=1 start@0 restart@3300+3100` |
-| The automatic representation is withdrawn | `moments=4 dash=1 rungs=1 boxes=1 start@0 join@3500/page kill@17400` |
 | The part target changes | `moments=4 parts=2 start@0 join@200/page kill@21100` |
 | The same, in gaps | `moments=30 parts=2 start@0 join@5000/page blackout@10000+9000` |
 | A part exceeds it | `moments=7 rungs=1 parts=1 lost-parts=10 start@0` |
