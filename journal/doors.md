@@ -37,4 +37,5 @@ The change of server and the order were not timed apart. Nor were 2, 4 and 8 tim
 
 `lossy_enrolments_pass_cap`, under a cap of 2 Mbps: the busiest second fell from 2.26 to 1.66.
 
-**A wrong guess.** I expected that charging retransmissions afterwards would swing, since a reservation may be spent as one burst, and had planned to charge an expected share in advance. The case did not need it.
+**A wrong guess.** I expected that charging retransmissions afterwards would swing, since a reservation may be spent as one burst. The case held without more, so I left it at that.
+A tester then [showed the swing](bugs/steady_loss_passes_cap.md) under heavier loss, at 2.56. Charging an expected share in advance brought that to 1.37.

@@ -118,7 +118,6 @@ public final class ControlServer implements AutoCloseable {
         var _ = cluster.directorySigningKey();
         admin = resources.add(AdminServer.start(cluster, me));
         SightingDesk.serve(admin, dataDir);
-        admin.health("directory", this::directoryProblem);
         gate = new EnrolmentGate(resources, me, () -> listing, () -> listing != null && isInForce(), admin.metrics());
         homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null, gate::awaitHandshake));
         homes.meterResends(gate::onResent);
@@ -134,6 +133,7 @@ public final class ControlServer implements AutoCloseable {
         upgrade = resources.add(
                 new Upgrade(AdminClient.server(cluster), cluster.spec().controls(), log));
         restores = resources.add(new RestoreMerge(cluster, log, upgrade));
+        admin.health("directory", this::directoryProblem);
     }
 
     public static ControlServer start(ClusterDir cluster, int index, Path dataDir) throws IOException {

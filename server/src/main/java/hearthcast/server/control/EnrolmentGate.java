@@ -55,6 +55,7 @@ final class EnrolmentGate {
     private final Supplier<@Nullable Listing> listing;
     private final Loop loop;
     private final LoopEnv env;
+    private final LossSurcharge surcharge = new LossSurcharge(Loop::nowUs);
     private final Semaphore firstInLine = new Semaphore(1, true);
 
     /** The listing is null until the replica has signed one. */
@@ -111,9 +112,11 @@ final class EnrolmentGate {
 
     void onResent(long bytes) {
         quota.charge(bytes);
+        surcharge.onResent(bytes);
     }
 
-    private boolean await(int bytes, Semaphore turn) {
+    private boolean await(int ownBytes, Semaphore turn) {
+        int bytes = surcharge.priceOf(ownBytes);
         long untilNs = System.nanoTime() + LONGEST_WAIT.toNanos();
         boolean isTaken = false;
         quota.beginWait(bytes);
@@ -130,6 +133,7 @@ final class EnrolmentGate {
         } finally {
             quota.endWait(bytes, isTaken);
         }
+        surcharge.onSent(isTaken ? ownBytes : 0);
         return isTaken;
     }
 
