@@ -14,10 +14,8 @@ The [README](../README.md#known-issues) gives each of these one short line, and 
 - dash.js stays frozen until it is reloaded, if it tunes in while a live encoder is down and just after its publisher or scheduler has restarted.
 - Live players stall for more than a segment in a sudden shortage, if their ladder cannot be mixed or is in byte ranges, though its lowest rung fits twice over.
 - So do low-latency players, for 5 to 8 s, since a segment has to be finished on the rung that it began on.
-- When a standby on another encoder leaps, it lists the time that it passed over in a period of its own, for those who join later. A client that reloads the MPD from its first URL passes for one of them, and so gets other segments for times that it has had. One that follows `Location` does not. 0.6.0 kept the timeline for both.
 - VLC and ffmpeg stop at the end of a live MPD's period, if a new publisher had to leap.
 - The library's `liveOrder` omits an HLS segment that was sent again on the asset track, once it has left its playlist. Only an application that is behind the whole window misses it. The same goes while nothing in a playlist or MPD is on its own track. The index could note such a segment's place, which was not built.
-- After every origin had been dead for 90 s, a new edition sent the newest segments first, and `liveOrder` listed them with no sign of the hole. Two applications that followed the manual skipped 46 segments. This case has no test of its own.
 - A request for a byte range over many segments ends in a dropped connection, if supply fails on the way for over 45 s.
 - A gateway leaves a request unanswered for over 7 s, if its box gets only about one percent of a core.
 - hls.js loses a few seconds on its return from the fallback, if it changed rung there and the encoder forgets discontinuities, as ffmpeg does with `append_list`.

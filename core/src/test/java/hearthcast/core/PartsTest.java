@@ -39,6 +39,7 @@ class PartsTest {
     private final List<Refusal> refusals = new ArrayList<>();
     private Origin origin;
     private int edge = 800;
+    private int partMs = PART_MS;
 
     PartsTest() {
         Catalog plain = Stage.ladder(1);
@@ -83,6 +84,21 @@ class PartsTest {
         publish(40);
         assertAllPlay(TOP);
         assertThat(bids(_ -> true)).isLessThan(3 * 40);
+    }
+
+    @Test
+    void soItDoesIfTheyAreShorterThanTheirTarget() {
+        origin = stage.origin(40_000_000);
+        start(0, 1);
+        partMs = PART_MS * 85 / 100;
+        int late = 0;
+        for (int part = 0; part < 200; part++) {
+            publish(1);
+            late += players.getFirst().next > edge ? 0 : 1;
+        }
+        assertAllPlay(TOP);
+        assertThat(late).as("parts that came only after the next was made").isLessThan(20);
+        assertThat(bids(_ -> true)).isLessThan(2 * 200);
     }
 
     @ParameterizedTest
@@ -224,7 +240,7 @@ class PartsTest {
         for (int left = parts; left > 0; left--) {
             origin.onPublished(LOWEST + ++edge);
             origin.onPublished(TOP + edge);
-            stage.runMs(PART_MS);
+            stage.runMs(partMs);
         }
     }
 

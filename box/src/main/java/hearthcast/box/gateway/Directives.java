@@ -41,6 +41,16 @@ record Directives(long number, long place) {
                         || !blocks();
     }
 
+    /** All of its last segment, and whatever follows, come only with the end. */
+    boolean areMetBeforeTheEndOf(PartedPlaylist playlist) {
+        long behind = playlist.nextNumber() - number;
+        return !blocks()
+                || behind > 1
+                || (behind == 1
+                        && place != ABSENT
+                        && place < playlist.lastParts().size());
+    }
+
     /** More than two segments ahead, or than the Advance Part Limit, which is 3 s and at least three parts. */
     boolean areFarAheadOf(PartedPlaylist playlist, int open) {
         long ahead = number - playlist.nextNumber();

@@ -108,9 +108,9 @@ final class LiveMpd {
                     .mapToObj(at -> template.getAttribute("media").replace("$Time$", Long.toString(end(runs.get(at)))));
         }
 
-        /** Lets players ask for a segment from when it begins, or at most so long before its end. */
+        /** Lets players ask for a segment from just after it begins, as DASH-IF requires, or at most so long before its end. */
         void offerEarly(long mostMs) {
-            long ms = Math.min(mostMs, longest() * 1000 / number(template, "timescale"));
+            long ms = Math.min(mostMs, longest() * 1000 / number(template, "timescale") - 1);
             template.setAttribute(
                     "availabilityTimeOffset", BigDecimal.valueOf(ms, 3).toPlainString());
             template.setAttribute("availabilityTimeComplete", "false");

@@ -2,6 +2,7 @@ package hearthcast.box.gateway;
 
 import hearthcast.box.gateway.GrowingSegment.Progress;
 import hearthcast.box.gateway.GrowingSegment.Stage;
+import hearthcast.client.CutOffException;
 import hearthcast.client.index.TrackParts.Parted;
 import hearthcast.client.index.Uris;
 import hearthcast.core.catalog.Title;
@@ -77,7 +78,15 @@ final class LowLatencyHls {
             }
         }
         Duration most = playlist.targetDuration().multipliedBy(MOST_TARGET_DURATIONS);
-        contents = vigil.hold(request.patience(), most, next -> isMet(directives, next), this::awaitsIndex);
+        int cuts = vigil.cutOffs();
+        contents = vigil.hold(
+                request.patience(),
+                most,
+                next -> isMet(directives, next) || vigil.cutOffs() != cuts,
+                this::awaitsIndex);
+        if (vigil.cutOffs() != cuts && !isMet(directives, contents)) {
+            throw new CutOffException();
+        }
         if (awaitsIndex(contents) && isMet(directives, contents)) {
             // Players expect a segment together with its last part, and its index is usually only a moment behind.
             Duration halfAPart = Duration.ofNanos(500L * playlist.targetUs());
@@ -92,7 +101,7 @@ final class LowLatencyHls {
      */
     Document write(Document shown, Contents contents) {
         PartedPlaylist playlist = contents.parted(title, path);
-        if (playlist == null || (playlist.next(isAuto) == null && !directives.blocks())) {
+        if (playlist == null || (!playlist.hasParts() && !directives.blocks())) {
             return shown;
         }
         boolean isStill = vigil.isSuperseded() || (stoodStill && standsStill(playlist));
@@ -103,7 +112,13 @@ final class LowLatencyHls {
             growing.onShown(path, playlist.nextNumber());
         }
         return playlist.write(
-                shown, isAuto, seenGrowing(playlist, contents), open, mayHint, reports(contents, playlist, open));
+                shown,
+                playlist.lacksLastFor(request),
+                isAuto,
+                seenGrowing(playlist, contents),
+                open,
+                mayHint,
+                reports(contents, playlist, open));
     }
 
     /**
@@ -156,7 +171,7 @@ final class LowLatencyHls {
         PartedPlaylist playlist = contents.parted(title, path);
         return playlist == null
                 || (playlist.isEnding()
-                        ? !wanted.blocks() || wanted.number() < playlist.nextNumber() - 1
+                        ? wanted.areMetBeforeTheEndOf(playlist)
                         : wanted.areMetBy(playlist, open(playlist).parts().size()));
     }
 
@@ -226,7 +241,7 @@ final class LowLatencyHls {
         }
     }
 
-    /** Renditions are published together, so one that nobody plays here is taken to be as far on as this one. */
+    /** Renditions are published together, so one that nobody plays here is taken to be as far on in time as this one. */
     private String reports(Contents contents, PartedPlaylist own, Progress open) {
         StringBuilder lines = new StringBuilder();
         Rungs rungs = new Rungs(title, contents.index());
@@ -235,7 +250,9 @@ final class LowLatencyHls {
             if (playlist == null) {
                 continue;
             }
-            int count = playlist.next(false) == null ? 0 : open.parts().size();
+            int count = playlist.next(false) == null || playlist.nextNumber() > own.nextNumber()
+                    ? 0
+                    : playlist == own ? open.parts().size() : playlist.partsBy(PartedPlaylist.playsUs(open));
             String last = count > 0
                     ? playlist.nextNumber() + ",LAST-PART=" + (count - 1)
                     : (playlist.nextNumber() - 1) + ",LAST-PART="

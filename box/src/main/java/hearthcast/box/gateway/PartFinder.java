@@ -59,7 +59,7 @@ final class PartFinder {
     @Nullable
     Media find(Patience patience) throws Unavailable, InterruptedException {
         Media media = parts.isNear(name) ? null : cut(patience);
-        media = media != null ? media : byNumber(name, patience);
+        media = media != null || name.rest() != null ? media : byNumber(name, patience);
         if (media == null) {
             awaitListing(patience);
             media = cut(patience);
@@ -164,6 +164,11 @@ final class PartFinder {
         int from = record.offset(name.place());
         if (whole == null || !record.begins(whole.bytes) || from == whole.bytes.length) {
             return null;
+        }
+        Rest rest = name.rest();
+        if (rest != null) {
+            byte[] share = rest.of(Arrays.copyOfRange(whole.bytes, from, whole.bytes.length));
+            return new Media(whole.key, rung, share, whole.from, false, false);
         }
         Stated part = name.place() < record.count()
                 ? record.parted().parts().get(name.place())

@@ -9,21 +9,38 @@ import org.jspecify.annotations.Nullable;
  *
  * @param track that of its segment
  * @param isAuto whether it is an {@linkplain AutoStreams automatic stream's}, whose top rung is {@code track}
+ * @param rest null unless it is a share of all that the segment has from that place on
  */
-record PartName(int track, boolean isAuto, int segment, int place) {
+record PartName(
+        int track,
+        boolean isAuto,
+        int segment,
+        int place,
+        @Nullable Rest rest) {
     private static final String OWN = "hearthcast-part-";
     private static final String CHOSEN = Target.AUTO + "part-";
-    private static final Pattern NAME =
-            Pattern.compile("(" + OWN + "|" + CHOSEN + ")([0-9]{1,3})-([0-9]{1,9})-([0-9]{1,4})(?:\\.\\w+)?");
+    private static final Pattern NAME = Pattern.compile("(" + OWN + "|" + CHOSEN
+            + ")([0-9]{1,3})-([0-9]{1,9})-([0-9]{1,4})(?:-([0-9]{1,4})of([0-9]{1,4}))?(?:\\.\\w+)?");
+
+    PartName(int track, boolean isAuto, int segment, int place) {
+        this(track, isAuto, segment, place, null);
+    }
 
     static @Nullable PartName parse(String path) {
         Matcher name = NAME.matcher(path.substring(path.lastIndexOf('/') + 1));
-        return name.matches()
+        if (!name.matches()) {
+            return null;
+        }
+        Rest rest = name.group(5) == null
+                ? null
+                : new Rest(Integer.parseInt(name.group(5)), Integer.parseInt(name.group(6)));
+        return rest == null || rest.index() < rest.count()
                 ? new PartName(
                         Integer.parseInt(name.group(2)),
                         name.group(1).equals(CHOSEN),
                         Integer.parseInt(name.group(3)),
-                        Integer.parseInt(name.group(4)))
+                        Integer.parseInt(name.group(4)),
+                        rest)
                 : null;
     }
 
@@ -41,6 +58,7 @@ record PartName(int track, boolean isAuto, int segment, int place) {
 
     /** @param extension with its dot. Players tell a file's type by it. */
     String uri(String extension) {
-        return (isAuto ? CHOSEN : OWN) + track + "-" + segment + "-" + place + extension;
+        return (isAuto ? CHOSEN : OWN) + track + "-" + segment + "-" + place
+                + (rest == null ? "" : "-" + rest.index() + "of" + rest.count()) + extension;
     }
 }

@@ -2,6 +2,7 @@ package hearthcast.box.gateway;
 
 import hearthcast.box.gateway.GrowingSegment.Progress;
 import hearthcast.box.gateway.GrowingSegment.Stage;
+import hearthcast.client.index.Pages;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
@@ -33,6 +34,12 @@ final class PartedPlaylist {
     /** Less than any frame. */
     private static final int ROUNDING_US = 4_000;
 
+    /** Of the target, for any part but a segment's last. */
+    private static final double LEAST_SHARE = 0.85;
+
+    /** Marks the parts of a segment's {@link Rest}. */
+    private static final int UNKNOWN_BYTES = 0;
+
     private static final Pattern SECONDS = Pattern.compile("[0-9]{1,9}(\\.[0-9]+)?");
     private static final Pattern SERVER_CONTROL = Pattern.compile("#EXT-X-SERVER-CONTROL:.*\\n");
 
@@ -42,28 +49,42 @@ final class PartedPlaylist {
     private final long nextNumber;
     private final Duration targetDuration;
     private final @Nullable TrackParts parts;
+
+    /** Those after its last page, since segments cannot be counted across one. */
     private final List<PlaylistLine> lines;
+
     private final boolean isEnding;
+    private final boolean hasSeveral;
+
+    /** Whether a discontinuity follows its last segment, so that the parts after that are of a run that is over. */
+    private final boolean isBrokenOff;
 
     /** By how many segments follow theirs. */
     private final Map<Integer, Parted> parted = new HashMap<>();
 
     private PartedPlaylist(Rungs rungs, String path, List<PlaylistLine> lines, int track) {
-        this.lines = lines;
+        this.lines = lines.reversed().stream()
+                .takeWhile(line -> !Pages.MARK.matcher(line.text() + "\n").matches())
+                .toList()
+                .reversed();
         this.track = track;
         List<PlaylistLine> uris = lines.stream().filter(PlaylistLine::isUri).toList();
         Map<String, String> notes = rungs.index().notes();
         nextNumber = Long.parseLong(Objects.requireNonNull(notes.get(TrackParts.NEXT_NOTE + path)));
         isEnding = notes.containsKey(TitleIndex.ENDING_NOTE + path);
-        targetDuration = Duration.ofSeconds(Math.clamp(number("EXT-X-TARGETDURATION"), 1, Integer.MAX_VALUE));
+        hasSeveral = uris.size() > 1;
+        isBrokenOff = lines.reversed().stream()
+                .takeWhile(line -> !line.isUri())
+                .anyMatch(line -> line.tag().equals("EXT-X-DISCONTINUITY"));
+        targetDuration = Duration.ofSeconds(Math.clamp(number(lines, "EXT-X-TARGETDURATION"), 1, Integer.MAX_VALUE));
         extension = Uris.path(uris.getLast().text().strip()).replaceFirst("^.*?(\\.\\w+)?$", "$1");
         TrackParts stated = TrackParts.in(rungs.index()).get(track);
-        targetUs = stated != null
-                ? stated.targetUs()
-                : rungs.title().tracks().get(track).partMs() * 1_000;
-        parts = stated != null && !isEnding && names(rungs.file(path, uris.getLast()), stated.nextSegment() - 1)
-                ? stated
-                : null;
+        // In whole milliseconds, as the catalogue has it, so that it stays the same while no parts are stated.
+        targetUs = 1_000
+                * (stated != null
+                        ? Math.ceilDiv(stated.targetUs(), 1_000)
+                        : rungs.title().tracks().get(track).partMs());
+        parts = stated != null && names(rungs.file(path, uris.getLast()), stated.nextSegment() - 1) ? stated : null;
         if (parts != null) {
             place(parts, rungs, path);
         }
@@ -104,6 +125,8 @@ final class PartedPlaylist {
         boolean isOwn = lists(back, first.segment(), rungs, path);
         if (isOwn && stated != null) {
             return stated;
+        } else if (beginsRun(back)) {
+            return null;
         }
         List<Stated> cuts = new ArrayList<>();
         came.parts()
@@ -113,7 +136,15 @@ final class PartedPlaylist {
         long restUs = (seconds.find() ? Math.round(1e6 * Double.parseDouble(seconds.group())) : 0)
                 - cuts.stream().mapToLong(Stated::durationUs).sum();
         if (isOwn && restUs > ROUNDING_US && came.stage() != Stage.WHOLE) {
-            cuts.add(new Stated(0, (int) Math.min(Integer.MAX_VALUE, restUs), false));
+            int usualUs = Math.clamp(
+                    cuts.stream().mapToInt(Stated::durationUs).max().orElse(0),
+                    (int) Math.ceil(LEAST_SHARE * targetUs),
+                    targetUs);
+            for (long leftUs = restUs;
+                    leftUs > ROUNDING_US && cuts.size() < PartHeader.MOST_PLACES;
+                    leftUs -= usualUs) {
+                cuts.add(new Stated(UNKNOWN_BYTES, (int) Math.min(leftUs, usualUs), false));
+            }
         }
         return isOwn || Math.abs(restUs) <= ROUNDING_US ? new Parted(first.segment(), 0, cuts) : null;
     }
@@ -121,6 +152,17 @@ final class PartedPlaylist {
     /** Whether the entry that so many follow is this segment of its track. */
     boolean lists(int back, int sequence, Rungs rungs, String path) {
         return entry(back).stream().limit(1).anyMatch(uri -> names(rungs.file(path, uri), sequence));
+    }
+
+    /** Whether a discontinuity comes before that entry. Parts that were made for its number are then of the run before. */
+    private boolean beginsRun(int back) {
+        PlaylistLine uri = entry(back).getFirst();
+        return lines.reversed().stream()
+                .filter(line -> line.isUri() || line.tag().equals("EXT-X-DISCONTINUITY"))
+                .dropWhile(line -> !line.equals(uri))
+                .skip(1)
+                .limit(1)
+                .anyMatch(line -> !line.isUri());
     }
 
     /** Its URI, and then its duration. */
@@ -149,15 +191,24 @@ final class PartedPlaylist {
         return nextNumber;
     }
 
-    /** Whether its last segment came with an end that is being held back. Pages get both together, so it has no parts. */
+    /** Whether its last segment came with an end that is being held back. Pages get both together. */
     boolean isEnding() {
         return isEnding;
+    }
+
+    boolean hasParts() {
+        return parts != null;
+    }
+
+    /** Whether this player is shown it {@linkplain Document#withoutLastSegment without its last segment}. */
+    boolean lacksLastFor(Request request) {
+        return isEnding && request.isPage() && hasSeveral;
     }
 
     /** The first part of the segment after its last, or null if that has none. */
     @Nullable
     PartName next(boolean isAuto) {
-        return parts == null ? null : new PartName(track, isAuto, parts.nextSegment(), 0);
+        return parts == null || isEnding || isBrokenOff ? null : new PartName(track, isAuto, parts.nextSegment(), 0);
     }
 
     /** Those of its last segment, if they are stated. */
@@ -171,12 +222,19 @@ final class PartedPlaylist {
 
     /**
      * @param shown the playlist as its player would get it without parts
+     * @param lacksLast whether that is without its last segment, which then still seems to grow
      * @param seen more segments' parts, by how many segments follow theirs
      * @param mayHint whether to name the next part
      * @param more lines for the very end
      */
     Document write(
-            Document shown, boolean isAuto, Map<Integer, Parted> seen, Progress open, boolean mayHint, String more) {
+            Document shown,
+            boolean lacksLast,
+            boolean isAuto,
+            Map<Integer, Parted> seen,
+            Progress open,
+            boolean mayHint,
+            String more) {
         StringBuilder tail = new StringBuilder();
         PartName next = next(isAuto);
         if (next != null) {
@@ -193,33 +251,40 @@ final class PartedPlaylist {
         }
         Map<Integer, Parted> all = new HashMap<>(seen);
         all.putAll(parted);
-        return shown.withText(head(shown.text(), isAuto, all) + tail + more);
+        String held = lacksLast ? tags(all.get(0), isAuto) : "";
+        return shown.withText(head(shown.text(), lacksLast ? 1 : 0, isAuto, all) + held + tail + more);
+    }
+
+    /** How many parts its next segment has by then at least, if it is cut as the last was. */
+    int partsBy(long playsUs) {
+        List<Stated> usual = lastParts();
+        long endUs = 0;
+        for (int count = 0; count < usual.size(); count++) {
+            endUs += usual.get(count).durationUs();
+            if (endUs > playsUs + ROUNDING_US) {
+                return count;
+            }
+        }
+        return usual.isEmpty() ? (int) ((playsUs + ROUNDING_US) / targetUs) : usual.size();
     }
 
     /** Some packagers tell of a segment's end only after its last part, so its length has to serve. */
     boolean isFull(Progress open) {
-        long playsUs = open.parts().stream()
-                .mapToLong(part -> part.header().durationUs())
-                .sum();
-        return open.stage() == Stage.WHOLE || playsUs + targetUs / 2 > targetDuration.toNanos() / 1_000;
+        return open.stage() == Stage.WHOLE || playsUs(open) + targetUs / 2 > targetDuration.toNanos() / 1_000;
     }
 
-    private String head(String shown, boolean isAuto, Map<Integer, Parted> all) {
+    static long playsUs(Progress open) {
+        return open.parts().stream()
+                .mapToLong(part -> part.header().durationUs())
+                .sum();
+    }
+
+    private String head(String shown, int lacking, boolean isAuto, Map<Integer, Parted> all) {
         StringBuilder text = new StringBuilder(SERVER_CONTROL.matcher(shown).replaceAll(""));
         int at = text.length();
         int placed = all.keySet().stream().mapToInt(back -> back + 1).max().orElse(0);
-        for (int back = 0; back < placed && (at = text.lastIndexOf("#EXTINF", at - 1)) > 0; back++) {
-            Parted segment = all.get(back);
-            StringBuilder own = new StringBuilder();
-            for (int place = 0; segment != null && place < segment.parts().size(); place++) {
-                Stated part = segment.parts().get(place);
-                addPart(
-                        own,
-                        new PartName(track, isAuto, segment.sequence(), place),
-                        part.durationUs(),
-                        part.isIndependent());
-            }
-            text.insert(at, own);
+        for (int back = lacking; back < placed && (at = text.lastIndexOf("#EXTINF", at - 1)) > 0; back++) {
+            text.insert(at, tags(all.get(back), isAuto));
         }
         return text.insert(
                         text.indexOf("\n", text.indexOf("#EXT-X-TARGETDURATION")) + 1,
@@ -227,6 +292,24 @@ final class PartedPlaylist {
                                 + seconds((long) HOLD_BACK_PARTS * targetUs + JITTER_US)
                                 + "\n#EXT-X-PART-INF:PART-TARGET=" + seconds(targetUs) + "\n")
                 .toString();
+    }
+
+    /** A rest in one part keeps the name under which it was hinted at. */
+    private String tags(@Nullable Parted segment, boolean isAuto) {
+        if (segment == null) {
+            return "";
+        }
+        StringBuilder text = new StringBuilder();
+        List<Stated> all = segment.parts();
+        int came =
+                (int) all.stream().filter(part -> part.bytes() != UNKNOWN_BYTES).count();
+        int shares = all.size() - came;
+        for (int place = 0; place < all.size(); place++) {
+            Rest rest = place < came || shares == 1 ? null : new Rest(place - came, shares);
+            PartName name = new PartName(track, isAuto, segment.sequence(), Math.min(place, came), rest);
+            addPart(text, name, all.get(place).durationUs(), all.get(place).isIndependent());
+        }
+        return text.toString();
     }
 
     private void addPart(StringBuilder text, PartName name, int durationUs, boolean isIndependent) {
@@ -256,7 +339,7 @@ final class PartedPlaylist {
                         piece.edition() == Piece.OWN && piece.track() == track && piece.sequence() == sequence);
     }
 
-    private long number(String tag) {
+    private static long number(List<PlaylistLine> lines, String tag) {
         return lines.stream()
                 .filter(line -> line.tag().equals(tag))
                 .mapToLong(line -> PlaylistLine.wholeNumber(line.value()))

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * a player may go back to its first URL. Thread-safe.
  */
 final class Reloaders {
+    static final int NO_EDITION = -1;
+
     private static final int MOST = 256;
 
     /** A player reloads once a segment. One that has been away for this many, and this long besides, is starting afresh. */
@@ -52,11 +54,13 @@ final class Reloaders {
 
     /**
      * @param start the one that it joined under
+     * @param freeIn the edition in which it may as well get the newest start, or {@link #NO_EDITION}
      * @param isRedirected whether its next request names the id only for that reason
      */
-    private record Visit(long programme, String start, Habit habit, boolean isRedirected, long awayNs, long untilNs) {
+    private record Visit(
+            long programme, String start, int freeIn, Habit habit, boolean isRedirected, long awayNs, long untilNs) {
         Visit until(long endNs) {
-            return new Visit(programme, start, habit, false, awayNs, endNs);
+            return new Visit(programme, start, freeIn, habit, false, awayNs, endNs);
         }
     }
 
@@ -78,6 +82,7 @@ final class Reloaders {
                     new Visit(
                             row.programme(),
                             row.start(),
+                            row.freeIn(),
                             row.habit(),
                             false,
                             row.awayNs(),
@@ -99,7 +104,8 @@ final class Reloaders {
         Set<ReloadersFile.Row> rows = new HashSet<>();
         visits.forEach((key, visit) -> {
             if (visit.habit != Habit.UNKNOWN) {
-                rows.add(new ReloadersFile.Row(key, visit.programme, visit.start, visit.habit, visit.awayNs));
+                rows.add(new ReloadersFile.Row(
+                        key, visit.programme, visit.start, visit.freeIn, visit.habit, visit.awayNs));
             }
         });
         boolean isDue = !rows.isEmpty() && clockNs.getAsLong() - savedNs > ReloadersFile.RENEWAL.toNanos();
@@ -119,7 +125,7 @@ final class Reloaders {
         if (newest.live() && newest.programme() == last.programme) {
             // It is not away, even if this request is refused.
             visits.putLast(Key.of(request), last.until(clockNs.getAsLong() + last.awayNs));
-            return isFreshStart(request, last)
+            return isFreshStart(request, last) || last.freeIn == newest.id()
                     ? request
                     : request.withTarget(request.target().from(last.start));
         }
@@ -159,13 +165,26 @@ final class Reloaders {
             long awayNs = AWAY.plusMillis(
                             (long) AWAY_SEGMENTS * title.tracks().getFirst().segmentMs())
                     .toNanos();
-            String earlier = last != null && last.programme == title.programme() && !isFreshStart(request, last)
-                    ? last.start
-                    : start;
+            boolean isKept = last != null
+                    && last.programme == title.programme()
+                    && !isFreshStart(request, last)
+                    && last.freeIn != title.id();
+            String earlier = last != null && isKept ? last.start : start;
+            // Within an edition an MPD's times stay as they are, so only players that cannot bear a growing past are
+            // kept from it.
+            // A later edition may have leapt, and fill times that this client has had with other segments.
+            boolean isFree = !isKept && document != null && document.isXml() && request.player() != Player.DESKTOP;
             String joined = earlier.isEmpty() ? Target.FIRST_START : earlier;
             visits.putLast(
                     key,
-                    new Visit(title.programme(), joined, habit, isRedirected, awayNs, clockNs.getAsLong() + awayNs));
+                    new Visit(
+                            title.programme(),
+                            joined,
+                            isFree ? title.id() : NO_EDITION,
+                            habit,
+                            isRedirected,
+                            awayNs,
+                            clockNs.getAsLong() + awayNs));
         } else if (last != null && last.isRedirected && !request.target().isBare()) {
             visits.put(key, last.until(last.untilNs));
         } else {

@@ -29,7 +29,7 @@ final class ReloadersFile {
     /** Allows for a restart. No player waits through a longer outage. */
     private static final Duration OLDEST = RENEWAL.plusMinutes(2);
 
-    record Row(Reloaders.Key key, long programme, String start, Reloaders.Habit habit, long awayNs) {}
+    record Row(Reloaders.Key key, long programme, String start, int freeIn, Reloaders.Habit habit, long awayNs) {}
 
     private final Path file;
     private final AtomicReference<@Nullable List<Row>> unwritten = new AtomicReference<>();
@@ -58,7 +58,10 @@ final class ReloadersFile {
     private static List<Row> rows(ObjectNode[] stored) {
         return Stream.of(stored)
                 .map(row -> Json.MAPPER.convertValue(
-                        row.has("start") ? row : row.put("start", Target.FIRST_START), Row.class))
+                        row.has("start")
+                                ? row
+                                : row.put("start", Target.FIRST_START).put("freeIn", Reloaders.NO_EDITION),
+                        Row.class))
                 .toList();
     }
 

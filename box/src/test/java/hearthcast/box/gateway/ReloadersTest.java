@@ -85,16 +85,24 @@ class ReloadersTest {
     }
 
     @Test
-    void anMpdsPlayerKeepsTheStartThatItJoinedUnderThroughALeapAndARestart(@TempDir Path dir) {
+    void anMpdsPlayerGetsAPastThatGrowsInItsEditionButNotOneThatALaterEditionMayHaveFilled(@TempDir Path dir) {
         Found mpd = new Found.Text(Document.of("<MPD type=\"dynamic\"></MPD>"), "");
+        Title later = edition(1, 1);
         reloaders = new Reloaders(dir.resolve("players.json"), () -> nowNs);
+        reloaders.onFound(from("tv"), programme(1), "6", mpd);
         reloaders.onFound(from("tv"), programme(1), "7", mpd);
-        reloaders.onFound(from("tv"), programme(1), "8", mpd);
-        assertThat(reloaders.recall(from("tv"), programme(1)).target().start()).isEqualTo("7");
-        reloaders.close();
+        restart(dir);
+        assertThat(reloaders.recall(from("tv"), programme(1)).target().start()).isEmpty();
 
+        assertThat(reloaders.recall(from("tv"), later).target().start()).isEqualTo("7");
+        reloaders.onFound(from("tv"), later, "8", mpd);
+        restart(dir);
+        assertThat(reloaders.recall(from("tv"), later).target().start()).isEqualTo("7");
+    }
+
+    private void restart(Path dir) {
+        reloaders.close();
         reloaders = new Reloaders(dir.resolve("players.json"), () -> nowNs);
-        assertThat(reloaders.recall(from("tv"), programme(1)).target().start()).isEqualTo("7");
     }
 
     @Test
@@ -103,8 +111,8 @@ class ReloadersTest {
         reloaders = new Reloaders(file, () -> nowNs);
         reloaders.onFound(from("tv"), programme(1), "7", RUNNING);
         reloaders.close();
-        assertThat(Files.readString(file)).contains("\"start\":\"7\",");
-        Files.writeString(file, Files.readString(file).replace("\"start\":\"7\",", ""));
+        assertThat(Files.readString(file)).contains("\"start\":\"7\",\"freeIn\":-1,");
+        Files.writeString(file, Files.readString(file).replace("\"start\":\"7\",\"freeIn\":-1,", ""));
 
         reloaders = new Reloaders(file, () -> nowNs);
         assertThat(recalled("tv")).isEqualTo("1");
@@ -124,6 +132,11 @@ class ReloadersTest {
     }
 
     private static Title programme(long id) {
-        return new Title(0, "live", List.of(new Track(8, 2_000, 2_000, 0, Track.NONE)), true, 0, 0).withProgramme(id);
+        return edition(0, id);
+    }
+
+    private static Title edition(int edition, long id) {
+        return new Title(edition, "live", List.of(new Track(8, 2_000, 2_000, 0, Track.NONE)), true, 0, 0)
+                .withProgramme(id);
     }
 }

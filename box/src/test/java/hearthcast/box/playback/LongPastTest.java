@@ -74,7 +74,7 @@ class LongPastTest extends ChannelStage {
         beginToRead();
         replacePublisher(standby);
         for (int turn = 0; turn < 80; turn++) {
-            made += turn % 10 == 0 ? 1 : 0;
+            made = 101 + turn / 10;
             pass(2 * STEP_MS);
             assertThat(cluster.liveOrder("tv", List.of()))
                     .hasSizeBetween(100, made)

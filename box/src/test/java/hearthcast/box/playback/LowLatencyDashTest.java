@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.TrackParts;
 import hearthcast.core.catalog.PartHeader.Role;
 import hearthcast.core.catalog.SegmentKey;
@@ -13,8 +14,11 @@ import java.net.Proxy;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a player of low-latency DASH gets. */
 class LowLatencyDashTest extends PartedStage {
@@ -67,10 +71,7 @@ class LowLatencyDashTest extends PartedStage {
     @Test
     void soIsOneThatASuccessorListsOnlyInItsSecondIndex() throws Exception {
         try (InputStream growing = begin("a ")) {
-            passOn(Map.of());
-            while (home.text("tv/top.mpd").contains("<ServiceDescription")) {
-                Thread.sleep(20);
-            }
+            stateNoParts();
             list(3, 2, 2);
 
             assertThat(growing.readAllBytes()).asString(UTF_8).isEqualTo("900 3");
@@ -126,6 +127,29 @@ class LowLatencyDashTest extends PartedStage {
             assertThatIOException().isThrownBy(growing::readAllBytes);
         }
         assertThat(home.get("tv/hearthcast-live/0/2/6.m4s").statusCode()).isEqualTo(204);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, true, true", "3, true, false", "-1, false, false"})
+    void partsThatFollowAPlaylistAreListedOnlyAsFarAsTheMpdsSourceVouchesForItsPeriod(
+            String chunked, boolean isEarly, boolean isListed) throws Exception {
+        IntStream.of(TOP_TRACK, LOW_TRACK).forEach(track -> notes.put(TrackParts.CHUNKED_NOTE + track, chunked));
+        list(3);
+        home.text("tv/hearthcast-live/0/2/6.m4s");
+        part(4, 0, HIGH);
+        home.text("tv/hearthcast-part-2-4-0.m4s");
+
+        String mpd = home.text("tv/top.mpd");
+        assertThat(mpd.contains("availabilityTimeOffset")).isEqualTo(isEarly);
+        assertThat(mpd.contains("t=\"8\"")).isEqualTo(isListed);
+    }
+
+    @Test
+    void aGrowingSegmentStaysListedThoughItsPartsAreNoLongerStated() throws Exception {
+        begin("a ").close();
+        stateNoParts();
+
+        assertThat(home.text("tv/top.mpd")).contains("<S d=\"2\" t=\"6\"/>");
     }
 
     @Test
@@ -193,6 +217,14 @@ class LowLatencyDashTest extends PartedStage {
         encode(0, HIGH, LOW);
         TrackParts old = new TrackParts(667_000, List.of(), 3, 3 * PARTS);
         passOn(Map.of(TOP_TRACK, old, LOW_TRACK, old));
+    }
+
+    /** Returns once the gateway has that index, which is the second. */
+    private void stateNoParts() throws Exception {
+        passOn(Map.of());
+        while (!home.asked.contains(SegmentKey.of(0, TrackLayout.INDEX_TRACK, 1))) {
+            home.text("tv/top.mpd");
+        }
     }
 
     private InputStream open(String path) throws Exception {

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.box.gateway.GatewayCounter;
 import hearthcast.client.directory.Played.Count;
 import hearthcast.client.index.Browser;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.client.index.PartRecord;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackParts;
+import hearthcast.client.index.TrackParts.Parted;
 import hearthcast.client.index.TrackParts.Stated;
 import hearthcast.common.io.Crc;
 import hearthcast.core.catalog.PartHeader.Role;
@@ -171,7 +175,7 @@ class LowLatencyHlsTest extends PartedStage {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1.333, true", "2, 0.666, true", "3, 0.667, true", "3, 0.667, false"})
+    @CsvSource({"2, 0.666, true", "3, 0.667, true", "3, 0.667, false"})
     void aSegmentThatWasSeenGrowingIsListedWholeWithItsPartsThoughNoIndexStatesThem(
             int came, String lastS, boolean goesOnInParts) throws Exception {
         IntStream.range(0, came).forEach(place -> part(3, place, HIGH));
@@ -190,7 +194,86 @@ class LowLatencyHlsTest extends PartedStage {
                         "900-2.m4s",
                         "part-2-3-0",
                         "DURATION=%s,URI=\"hearthcast-part-2-3-%d.m4s\"\n#EXTINF:2,\n900-3.m4s".formatted(lastS, last));
-        assertThat(home.text("tv/hearthcast-part-2-3-" + last + ".m4s")).isEqualTo(came == 1 ? "900 3" : "3");
+        assertThat(home.text("tv/hearthcast-part-2-3-" + last + ".m4s")).isEqualTo("3");
+    }
+
+    @Test
+    void aLongRestIsListedInPartsThatKeepToTheTarget() throws Exception {
+        part(3, 0, HIGH);
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=0")).contains("part-2-3-0");
+        list(3, 2, 2);
+
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3"))
+                .containsSubsequence(
+                        "900-2.m4s",
+                        "part-2-3-0",
+                        "DURATION=0.667,URI=\"hearthcast-part-2-3-1-0of2.m4s\"\n",
+                        "DURATION=0.666,URI=\"hearthcast-part-2-3-1-1of2.m4s\"\n#EXTINF:2,\n900-3.m4s");
+        assertThat(home.text("tv/hearthcast-part-2-3-1-0of2.m4s") + home.text("tv/hearthcast-part-2-3-1-1of2.m4s"))
+                .isEqualTo("900 3");
+    }
+
+    @Test
+    void theNextRunsSegmentIsNotListedWithThePartsThatWereMadeForItsNumber() throws Exception {
+        part(3, 0, HIGH);
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=0")).contains("part-2-3-0");
+        encoder.restart("b", 7);
+        encode(0, HIGH, LOW);
+        passOn(Map.of());
+
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3"))
+                .contains("#EXT-X-DISCONTINUITY\n")
+                .doesNotContain("part-2-3-");
+    }
+
+    @Test
+    void theTargetStaysWhileNoPartsAreStated() throws Exception {
+        encode(3, HIGH, LOW);
+        TrackParts exact = new TrackParts(666_667, List.of(), 4, 4 * PARTS);
+        passOn(Map.of(TOP_TRACK, exact, LOW_TRACK, exact));
+        String head = "PART-HOLD-BACK=2.251\n#EXT-X-PART-INF:PART-TARGET=0.667\n";
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3")).contains("900-3.m4s", head);
+        encode(4, HIGH, LOW);
+        passOn(Map.of());
+
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=4")).contains("900-4.m4s", head);
+    }
+
+    @Test
+    void aLastSegmentThatAPageGetsOnlyWithTheEndKeepsItsPartsMeanwhile() throws Exception {
+        part(3, 0, HIGH);
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=0")).contains("part-2-3-0");
+        notes.put(TitleIndex.ENDING_NOTE + "900.m3u8", "");
+        list(3);
+
+        var page =
+                home.get("tv/900.m3u8?_HLS_msn=3&_HLS_part=2", "User-Agent", "Mozilla/5.0", "Origin", Browser.ORIGIN);
+        assertThat(new String(page.body(), UTF_8))
+                .containsSubsequence("900-1.m4s", "part-2-2-0", "part-2-2-2", "900-2.m4s", "part-2-3-0", "part-2-3-2")
+                .doesNotContain("900-3.m4s", "PRELOAD-HINT");
+    }
+
+    @Test
+    void aReportNamesNoPartThatTheOtherRenditionHasYetToMake() throws Exception {
+        encode(3, HIGH, LOW);
+        var halves = List.of(new Stated(3, 1_000_000, true), new Stated(4, 1_000_000, false));
+        passOn(Map.of(
+                TOP_TRACK, new TrackParts(667_000, List.of(), 4, 4 * PARTS),
+                LOW_TRACK, new TrackParts(1_000_000, List.of(new Parted(3, 3 * PARTS, halves)), 4, 4 * PARTS)));
+        part(4, 0, HIGH);
+        part(4, 1, HIGH);
+
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=4&_HLS_part=1")).endsWith("LAST-MSN=4,LAST-PART=0\n");
+    }
+
+    @Test
+    void aHeldReloadGoesToTheFallbackOnceTheHomeIsCutOff() throws Exception {
+        home.fallbacks.put(0, FallbackUrl.parse("https://cdn.example/tv/top.m3u8"));
+        home.text("tv/900.m3u8");
+        home.isCutOff = true;
+
+        assertThat(home.send("GET", "tv/900.m3u8?_HLS_msn=3&_HLS_part=0").statusCode())
+                .isEqualTo(302);
     }
 
     @Test

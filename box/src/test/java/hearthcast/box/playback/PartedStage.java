@@ -34,6 +34,9 @@ abstract class PartedStage extends ChannelStage {
     @AutoClose
     final MemoryCluster home = new MemoryCluster();
 
+    /** Further ones for the next indexes. */
+    final Map<String, String> notes = new HashMap<>();
+
     private int indexes;
 
     /** What the next indexes say of both rungs' earlier parts. */
@@ -112,7 +115,8 @@ abstract class PartedStage extends ChannelStage {
         List<Rung> rungs = plain.rungs().stream()
                 .map(rung -> new Rung(rung.track(), rung.kbps(), rung.hasLower(), rung.hasLower()))
                 .toList();
-        Map<String, String> notes = new HashMap<>(TrackParts.notes(plain.playlists(), parts));
+        Map<String, String> notes = new HashMap<>(this.notes);
+        notes.putAll(TrackParts.notes(plain.playlists(), parts));
         IntStream.of(TOP_TRACK, LOW_TRACK).forEach(track -> notes.putAll(PartRecord.note(track, records)));
         TitleIndex index = new TitleIndex(
                 plain.entry(), plain.playlists(), plain.files(), rungs, plain.hasEnded(), 0, Map.of(), false, notes);

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -43,6 +44,8 @@ public final class LiveOrder {
     /** A playlist's segment. Unless it is a gap, one without pieces has yet to be read. */
     private record Entry(List<Piece> pieces, boolean isGap) {}
 
+    private record Content(String path, long offset, long checksum) {}
+
     private final int listedBy;
     private final int track;
 
@@ -54,6 +57,9 @@ public final class LiveOrder {
 
     private final Set<Long> placedAssets = new HashSet<>();
     private final Set<Piece> promised = new HashSet<>();
+
+    /** The track's keys that a playlist lists. */
+    private final Set<Long> inPlaylist = new HashSet<>();
 
     /** The keys before which an MPD may yet gain segments. */
     private final Set<Long> afterHoles = new HashSet<>();
@@ -81,6 +87,7 @@ public final class LiveOrder {
             throws IOException, InterruptedException {
         List<Long> numbered = numbered(index, listedBy, track, editions);
         if (!index.owesPast()
+                && !mayHaveCopies(index)
                 && index.files().values().stream().flatMap(List::stream).noneMatch(LiveOrder::isAsset)
                 && index.pages().files().stream().noneMatch(page -> isOn(page, TrackLayout.ASSET_TRACK))) {
             return numbered;
@@ -101,11 +108,64 @@ public final class LiveOrder {
             // They may yet lead the next segment.
             dropRests(played, Integer.MAX_VALUE);
         }
-        List<Long> keys = played.stream()
+        List<Long> keys = order.withoutCopies(played).stream()
                 .map(piece -> piece.key(listedBy))
                 .filter(key -> editions.contains(SegmentKey.title(key)))
                 .toList();
         return order.stretchOf(keys, new HashSet<>(before));
+    }
+
+    private static boolean mayHaveCopies(TitleIndex index) {
+        return index.playlists().values().stream()
+                                .map(TitleIndex::isMpd)
+                                .distinct()
+                                .count()
+                        > 1
+                && (index.files().keySet().stream().anyMatch(name -> name.contains("//"))
+                        || index.pages().files().stream()
+                                .anyMatch(page -> page.names().hasVersions()));
+    }
+
+    /**
+     * A playlist and an MPD that have got out of step may each give one file a place on their track. It is played at the first. A file
+     * that is aired again differs from that, since one manifest has both its places.
+     */
+    private List<Piece> withoutCopies(List<Piece> played) {
+        Map<Long, Content> contents = new HashMap<>();
+        Set<Long> inMpd = new HashSet<>();
+        files.forEach((name, file) -> file.values().forEach(piece -> {
+            if (TIMED.matcher(name).matches()) {
+                inMpd.add(piece.key(listedBy));
+            } else {
+                contents.put(
+                        piece.key(listedBy), new Content(name.split("//", 2)[0], piece.offset(), piece.checksum()));
+            }
+        }));
+        Map<Content, Piece> lastPlaces = new HashMap<>();
+        List<Piece> kept = new ArrayList<>();
+        for (Piece piece : played) {
+            long key = piece.key(listedBy);
+            Content content = contents.get(key);
+            Piece earlier = content == null ? null : lastPlaces.get(content);
+            boolean isMpds = inMpd.contains(key);
+            if (earlier == null
+                    || inMpd.contains(earlier.key(listedBy)) == isMpds
+                    || inPlaylist.containsAll(List.of(earlier.key(listedBy), key))) {
+                kept.add(piece);
+                Optional.ofNullable(content).ifPresent(own -> lastPlaces.put(own, piece));
+                continue;
+            }
+            // What only the copy's manifest has had before it comes before the first place too.
+            int first = kept.lastIndexOf(earlier);
+            int from = kept.size();
+            while (from > first + 1
+                    && inMpd.contains(kept.get(from - 1).key(listedBy)) == isMpds
+                    && inPlaylist.contains(kept.get(from - 1).key(listedBy)) != isMpds) {
+                from--;
+            }
+            Collections.rotate(kept.subList(first, kept.size()), kept.size() - from);
+        }
+        return kept;
     }
 
     /** Between holes, the first stretch that has some of what was given, or else the newest. */
@@ -175,7 +235,6 @@ public final class LiveOrder {
         }
         Map<String, Piece> texts = new HashMap<>();
         index.pages().texts().forEach(page -> texts.put(page.id(), page.piece()));
-        boolean isInPlaylist = false;
         for (var manifest : index.playlists().entrySet()) {
             String path = manifest.getKey();
             String text = filled(manifest.getValue(), texts, pages);
@@ -184,11 +243,13 @@ public final class LiveOrder {
                 findHoles(path, text, index.notes().get(TitleIndex.OWED_NOTE + path));
             } else {
                 List<Piece> row = listedIn(path, text, index.notes().containsKey(TitleIndex.PROMISE_NOTE + path));
-                isInPlaylist |= row.stream().anyMatch(piece -> piece.track() == track);
+                row.stream()
+                        .filter(piece -> piece.track() == track)
+                        .forEach(piece -> inPlaylist.add(piece.key(listedBy)));
                 place(row);
             }
         }
-        if (isInPlaylist) {
+        if (!inPlaylist.isEmpty()) {
             afterHoles.clear(); // It lists what the MPD owes.
         }
         // Files stay for a while after they have left their playlist. What comes before a first segment there may be a

@@ -24,6 +24,15 @@ public record TrackParts(int targetUs, List<Parted> recent, int nextSegment, int
     /** Before a media playlist's path: the media sequence number after its last segment's. Counting would need its pages. */
     public static final String NEXT_NOTE = "next ";
 
+    /**
+     * Before the number of a track whose parts follow a playlist, which knows of no periods: the newest segment that an MPD beside it
+     * has offered in chunks, and so as part of its last period.
+     */
+    public static final String CHUNKED_NOTE = "chunked ";
+
+    /** As that note, for an MPD that offers only whole segments. */
+    public static final int UNCHUNKED = -1;
+
     /** Before a track's number. */
     private static final String NOTE = "parts ";
 
@@ -42,6 +51,12 @@ public record TrackParts(int targetUs, List<Parted> recent, int nextSegment, int
             }
         });
         return all;
+    }
+
+    /** The newest segment on this track that an MPD may list once its first part has come. */
+    public static int lastChunked(TitleIndex index, int track) {
+        String note = index.notes().get(CHUNKED_NOTE + track);
+        return note == null ? Integer.MAX_VALUE : Integer.parseInt(note);
     }
 
     /** The notes of an index with these manifests, whole, and these parts by track. */

@@ -13,9 +13,16 @@ public final class Edge {
     /** No channel gets this far, and counting on from a higher one could overflow. */
     private static final int HIGHEST = Integer.MAX_VALUE - (1 << 20);
 
+    private static final int FIRST_LEAD_SHARE = 8;
+
     private final long periodUs;
     private int sequence = -1;
     private long publishedUs;
+
+    /** The last part that came from an origin, and how much earlier it was dated. */
+    private int pulled = -1;
+
+    private long leadUs;
 
     Edge(long periodUs) {
         this.periodUs = periodUs;
@@ -51,6 +58,19 @@ public final class Edge {
         if (newest >= Math.max(0, sequence) && newest <= HIGHEST) {
             sequence = newest;
             publishedUs = atUs;
+        }
+    }
+
+    /**
+     * An origin has sent this part. Parts may be shorter than their period, so one that was there at the first try may be old. The next
+     * are then expected ever sooner, until one is asked for too soon.
+     */
+    void onPulled(int part, boolean wasMissed, long nowUs) {
+        onSeen(part, nowUs);
+        if (part == sequence && part > pulled) {
+            pulled = part;
+            leadUs = wasMissed ? 0 : Math.clamp(2 * leadUs, periodUs / FIRST_LEAD_SHARE, periodUs);
+            publishedUs = Math.max(publishedUs - leadUs, nowUs - periodUs);
         }
     }
 

@@ -192,7 +192,7 @@ public final class HlsParts {
         private Reference locate(Named part) {
             boolean isRange = part.length() >= 0;
             Found found = files.locator(read.playlist, read.content)
-                    .locate(PlaylistReader.filled(part.uri(), read.variables), Kind.SEGMENT, isRange);
+                    .locate(PlaylistReader.filledForSource(part.uri(), read.variables), Kind.SEGMENT, isRange);
             Reference whole =
                     Reference.whole(Kind.SEGMENT, found.path(), found.url(), "").as(FileRole.SEGMENT);
             return isRange ? whole.narrow(part.offset(), part.length(), "") : whole;

@@ -90,13 +90,20 @@ public final class LiveParts {
 
         /** Whether both are HLS, or both DASH. */
         boolean hasFormatOf(Lead other) {
-            return other.source().getClass() == lead.source().getClass();
+            return other.source().isTargetBinding() == lead.source().isTargetBinding();
         }
     }
 
     private final Consumer<String> notices;
     private final Map<Integer, Lane> lanes = new HashMap<>();
     private final PartRecords records = new PartRecords();
+
+    /** By track, the longest part target that its playlist has had. */
+    private final Map<Integer, Integer> boundTargets = new HashMap<>();
+
+    /** By track, the newest segment that an MPD has offered in chunks, or {@link TrackParts#UNCHUNKED}. */
+    private final Map<Integer, Integer> chunked = new HashMap<>();
+
     private @Nullable Opening opening;
     private long firstNumber;
 
@@ -142,6 +149,7 @@ public final class LiveParts {
         isAdmitted = listed.hasParts();
         records.adopt(listed.id(), index);
         Map<Integer, TrackParts> stated = TrackParts.in(index);
+        keepTargets(stated);
         inherited = track -> {
             TrackParts last = stated.get(track);
             return last == null
@@ -151,6 +159,10 @@ public final class LiveParts {
                             number -> origins.readPart(SegmentKey.of(listed.id(), Track.partsOf(track), number)),
                             last);
         };
+    }
+
+    private synchronized void keepTargets(Map<Integer, TrackParts> stated) {
+        stated.forEach((track, parts) -> boundTargets.merge(track, parts.targetUs(), Math::max));
     }
 
     /**
@@ -209,10 +221,13 @@ public final class LiveParts {
     /**
      * Call after some segments have been taken.
      *
-     *
+     * @param isMpd whether an MPD took them
      * @param source of the one that follows them, and will get this sequence number. Null if it has no parts.
      */
-    public synchronized void expect(int track, String name, int sequence, @Nullable PartSource source) {
+    public synchronized void expect(int track, String name, int sequence, boolean isMpd, @Nullable PartSource source) {
+        if (isMpd) {
+            chunked.merge(track, source == null ? TrackParts.UNCHUNKED : sequence, Math::max);
+        }
         Lead lead = source == null ? null : new Lead(sequence, source);
         if (lead != null && track < Track.MOST_WITH_PARTS) {
             lanes.computeIfAbsent(track, _ -> new Lane(track, lead));
@@ -226,11 +241,14 @@ public final class LiveParts {
         }
         lane.counted = lane.untaken;
 
-        // A playlist and an MPD may share the track, and the first that offered parts keeps it.
-        if (lead != null && lane.hasFormatOf(lead)) {
+        // A playlist and an MPD may share the track. The playlist leads, since only its players mind how parts are cut.
+        if (lead != null && (lane.hasFormatOf(lead) || !isMpd)) {
             int targetUs = lead.source().targetUs();
-            // One that only follows from the segments' durations wobbles with them, and each change is a new catalogue.
-            if (lead.source().isTargetBinding() || Math.abs(targetUs - lane.targetUs) > lane.targetUs / 4) {
+            if (lead.source().isTargetBinding()) {
+                // Apple's players stop if it changes, so it does so only to allow longer parts.
+                lane.targetUs = boundTargets.merge(track, targetUs, Math::max);
+            } else if (Math.abs(targetUs - lane.targetUs) > lane.targetUs / 4) {
+                // This one wobbles with the segments' durations, and each change is a new catalogue.
                 lane.targetUs = targetUs;
             }
             lane.lead = lead;
@@ -283,6 +301,19 @@ public final class LiveParts {
             }
         });
         return stated;
+    }
+
+    /** For an index: how far an MPD vouches for the parts that a playlist leads. */
+    public synchronized Map<String, String> chunkedNotes() {
+        Map<String, String> notes = new HashMap<>();
+        lanes.forEach((track, lane) -> {
+            if (lane.lead.source().isTargetBinding()) {
+                notes.put(
+                        TrackParts.CHUNKED_NOTE + track,
+                        Integer.toString(chunked.getOrDefault(track, TrackParts.UNCHUNKED)));
+            }
+        });
+        return chunked.isEmpty() ? Map.of() : notes;
     }
 
     /** The origins hold the segments of the index that was last {@linkplain #stated stated}. */

@@ -40,6 +40,10 @@ final class PartSeries {
         final List<Made> parts = new ArrayList<>();
 
         int places;
+
+        /** Of the whole segment, once that is known. */
+        long bytes = -1;
+
         Role last = Role.INNER;
 
         Begun(long first) {
@@ -74,6 +78,10 @@ final class PartSeries {
         }
         if (part.media().length > 0) {
             segment.parts.add(part);
+        }
+        if (part.isLast()) {
+            segment.bytes =
+                    segment.parts.stream().mapToLong(one -> one.media().length).sum();
         }
         send(sequence, segment, part, part.isLast() ? Role.LAST : Role.INNER);
         return true;
@@ -110,6 +118,7 @@ final class PartSeries {
             recent.add(new Parted(sequence, (int) segment.first, stated));
         }
         segment.parts.clear();
+        segment.bytes = content == null ? -1 : content.length;
         return isWhole;
     }
 
@@ -135,12 +144,10 @@ final class PartSeries {
         return segment == null ? List.of() : List.copyOf(segment.parts);
     }
 
-    /** How long a segment is that has had its last part, and has not been settled. Otherwise -1. */
+    /** How long a segment is that has had its last part, or that the title's other manifest has taken. Otherwise -1. */
     long wholeBytes(int sequence) {
         Begun segment = begun.get(sequence);
-        return segment == null || segment.last != Role.LAST
-                ? -1
-                : segment.parts.stream().mapToLong(part -> part.media().length).sum();
+        return segment == null ? -1 : segment.bytes;
     }
 
     /** Another run of the encoder gets the sequence numbers from this one on. No index may lead to the parts that they have had. */

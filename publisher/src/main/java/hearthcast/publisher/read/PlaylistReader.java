@@ -450,7 +450,7 @@ public final class PlaylistReader {
     }
 
     /** As far as it can be yet. What is wrong with it is refused when its own line is read. */
-    public static String filled(String uri, Map<String, String> values) {
+    private static String filled(String uri, Map<String, String> values) {
         long added = VARIABLE.matcher(uri)
                 .results()
                 .mapToLong(found -> values.getOrDefault(found.group(1), "").length())
@@ -459,6 +459,13 @@ public final class PlaylistReader {
                 ? uri
                 : VARIABLE.matcher(uri)
                         .replaceAll(found -> Matcher.quoteReplacement(values.getOrDefault(found.group(1), "")));
+    }
+
+    /** The same as its source is to be asked for it, with the values that the playlist's own URL has. */
+    public static String filledForSource(String uri, Map<String, String> values) {
+        Map<String, String> fromUrl = new HashMap<>();
+        values.keySet().forEach(name -> fromUrl.put(name, values.getOrDefault(FROM_URL + name, "")));
+        return filled(filled(uri, values), fromUrl);
     }
 
     /** A URI that has to name a file of the package. */

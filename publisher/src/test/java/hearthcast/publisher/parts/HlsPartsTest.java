@@ -8,6 +8,7 @@ import hearthcast.origin.format.FileRole;
 import hearthcast.origin.source.Cdn;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.PackageFiles;
+import hearthcast.publisher.read.PlaylistReader;
 import hearthcast.publisher.read.Reference;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -53,6 +54,28 @@ class HlsPartsTest {
         assertThat(cdn.asked.stream().map(ask -> ask.name() + "?" + ask.query()))
                 .containsExactly(
                         "v.m3u8?", "v.m3u8?_HLS_msn=5&_HLS_part=0", "a?", "v.m3u8?_HLS_msn=5&_HLS_part=1", "b?");
+    }
+
+    @Test
+    void aVariableFromThePlaylistsUrlHasItsValueThere() throws Exception {
+        String part = "#EXT-X-PART:DURATION=60,URI=\"a?token={$token}\"\n";
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? Cdn.ok(HEAD.formatted("#EXT-X-DEFINE:QUERYPARAM=\"token\"") + part + part + END)
+                : Cdn.ok(boxed(ask.name()));
+        PackageFiles files =
+                new PackageFiles(new Input(List.of(cdn.url("/v.m3u8?token=abc").toString()), cdn.access()), true);
+        Reference playlist = files.tops().getFirst();
+        var content = files.readManifest(playlist);
+        HlsParts source = new HlsParts(files, () -> {});
+        source.onRead(
+                playlist,
+                content,
+                PlaylistReader.readRunning(files, playlist, content, Map.of()).variables());
+        cdn.asked.clear();
+
+        source.segment(5).read(_ -> {});
+
+        assertThat(cdn.asked).map(Cdn.Ask::query).containsOnly("token=abc");
     }
 
     @Test

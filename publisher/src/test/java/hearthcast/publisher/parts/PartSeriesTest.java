@@ -59,6 +59,18 @@ class PartSeriesTest {
     }
 
     @Test
+    void aSegmentsLengthIsStillKnownToTheManifestThatTakesItSecond() {
+        Rung rung = new Rung();
+        rung.add(0, 0, "ab");
+        assertThat(rung.series.wholeBytes(0)).isEqualTo(-1);
+        rung.add(0, 2, "C");
+        assertThat(rung.series.wholeBytes(0)).isEqualTo(3);
+        rung.settle(0, "abC");
+
+        assertThat(rung.series.wholeBytes(0)).isEqualTo(3);
+    }
+
+    @Test
     void aRungWithFewerPartsFillsUpSoThatSegmentsBeginAtOneNumber() {
         Rung many = new Rung();
         Rung few = new Rung();
