@@ -6,7 +6,7 @@
 
 **Cause.** The rule that middle rungs wait for a quiet fleet was applied to a preheat too, both in seeding and in the count that ends the wait.
 
-**Fix.** Every cell that a publisher waits for is seeded and counted. A shard that rations weighs such a cell as it does a top rung; without that, full caches never made room.
+**Fix.** Every cell that a publisher waits for is seeded and counted. A shard that rations first weighed such a cell as a top rung, which [was not enough](preheat_sticks_in_full_caches.md).
 Rationing puts rungs on different boxes, so the count is now of the rarest cell, and not of boxes that have all.
 
 **Cost.** A preheat in a watched fleet takes the middle rungs from the origin too, as in 0.6.0.

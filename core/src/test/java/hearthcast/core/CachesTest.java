@@ -126,6 +126,36 @@ class CachesTest {
     }
 
     @Test
+    void aPreheatMakesRoomInCachesThatAreFullOfWhatViewersWatch() {
+        IntFunction<Title> ladder = id -> new Title(
+                id,
+                "t" + id,
+                List.of(
+                        new Track(800, 2 * SEGMENT_BYTES, 4_000, id < 3 ? 64 : 32, 1),
+                        new Track(400, SEGMENT_BYTES, 4_000, id < 3 ? 64 : 32, 2),
+                        new Track(200, SEGMENT_BYTES / 2, 4_000, id < 3 ? 64 : 32, Track.NONE)),
+                false,
+                0,
+                0);
+        stage.origin(50_000_000);
+        stage.catalog = Catalog.of(IntStream.range(0, 3).mapToObj(ladder).toList());
+        for (int serial = 1; serial <= 4; serial++) {
+            lend(serial, new MemoryCache(), 60_000_000);
+        }
+        Home viewer = stage.viewer(50);
+        stage.runMs(120_000);
+        stage.catalog = Catalog.of(IntStream.range(0, 4).mapToObj(ladder).toList());
+
+        for (int second = 0; second < 120 && shard.explainTitle(3).leastCopies() < 2; second++) {
+            Ending.request(viewer, SegmentKey.of(second % 2, 0, second / 2));
+            shard.preheat(3);
+            stage.runMs(1_000);
+        }
+
+        assertThat(shard.explainTitle(3).leastCopies()).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
     void fullCachesTakeOnANewTitleAndKeepTheOld() {
         stage.origin(5_000_000);
         long cacheBytes = TITLE_BYTES * 11 / 10;

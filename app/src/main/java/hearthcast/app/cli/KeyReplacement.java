@@ -223,7 +223,7 @@ final class KeyReplacement {
         Trust next = trust().then(kind, step, publicKey, secretInUse(KeyKind.DIRECTORY), secretInUse(KeyKind.MANIFEST));
         control.rotate(next);
         cluster.trust().learn(next.rotations());
-        cluster.join().write(cluster.joinFile());
+        cluster.joinNow().write(cluster.joinFile());
         cluster.keys().tidy(next);
     }
 

@@ -155,7 +155,8 @@ public final class SettingsCommands {
             } else {
                 retire(retired, was, cluster, control);
             }
-            cluster.join().with(spec, cluster.join().enrolmentToken()).write(cluster.joinFile());
+            JoinFile join = cluster.joinNow();
+            join.with(spec, join.enrolmentToken()).write(cluster.joinFile());
             list("Now in the cluster: ", spec.servers(), was.servers());
             list("No longer in the cluster: ", was.servers(), spec.servers());
             String cap = spec.capBytesPerS() == was.capBytesPerS() ? "" : " " + capIs(spec.capBytesPerS());
@@ -276,7 +277,7 @@ public final class SettingsCommands {
 
         /** Returns whether it was out of date. */
         private static boolean updateJoinFile(ClusterDir cluster) throws IOException {
-            JoinFile was = cluster.join();
+            JoinFile was = cluster.joinNow();
             JoinFile now = was.with(cluster.spec(), was.enrolmentToken());
             boolean differs = !now.controls().equals(was.controls())
                     || !now.regions().equals(was.regions())

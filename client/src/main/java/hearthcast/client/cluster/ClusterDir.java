@@ -108,6 +108,11 @@ public final class ClusterDir {
         }
     }
 
+    /** What a command that has run for a while rewrites {@code join.json} from, so that it undoes no other's change. */
+    public JoinFile joinNow() {
+        return JoinFile.read(joinFile()).with(trust.now());
+    }
+
     public Path specFile() {
         return path.resolve(SPEC);
     }

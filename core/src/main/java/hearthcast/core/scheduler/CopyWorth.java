@@ -50,8 +50,8 @@ final class CopyWorth {
         this.audience = audience;
     }
 
-    /** Turns to a shelf, with no holders yet. {@code fleetBytesPerS} is the uplink of all the shard's boxes. Cells that a publisher is waiting for count as no middle rungs. */
-    void begin(ShelfPlan plan, int at, double fleetBytesPerS, int awaited) {
+    /** Turns to a shelf, with no holders yet. {@code fleetBytesPerS} is the uplink of all the shard's boxes. */
+    void begin(ShelfPlan plan, int at, double fleetBytesPerS) {
         Arrays.fill(strengths, 0);
         insiders.clear();
         ShelfPlan.Cells cells = plan.cellsOf(at);
@@ -67,7 +67,7 @@ final class CopyWorth {
             for (int rest = own; rest != 0; rest &= rest - 1) {
                 int cell = Integer.numberOfTrailingZeros(rest);
                 int tier = cell % Shelf.TIERS;
-                boolean isMiddle = ((plan.middles[at] & ~awaited) >>> cell & 1) != 0;
+                boolean isMiddle = (plan.middles[at] >>> cell & 1) != 0;
                 double loss = tier == 0 ? REFUSAL : isMiddle ? PASSING + audience.narrowShare(tier) : 1;
                 boolean isFloor = tier == 0 && Integer.bitCount(own) > 1;
                 weights[cell] = demand * loss * (isFloor ? 1 : upper);

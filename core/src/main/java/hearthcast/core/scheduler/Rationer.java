@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ final class Rationer {
     private static final double NEARLY_FULL = 0.1;
 
     private static final int OFFERS = 4;
+
+    /** What a publisher waits for. Up to so many, a copy is worth more than any other. */
+    static final int PREHEAT_COPIES = 2;
 
     /** A claim that has found no room after so many walks is given up. */
     private static final int CLAIM_WALKS = 2;
@@ -64,6 +68,9 @@ final class Rationer {
     private final List<Fill> holders = new ArrayList<>();
     private int walk;
 
+    /** The cells of the shelf that was looked at last that a publisher is waiting for. */
+    private int awaited;
+
     Rationer(Roster roster, ShelfIndex index, Viewership audience, RandomGenerator random, Listener listener) {
         this.roster = roster;
         this.index = index;
@@ -84,7 +91,8 @@ final class Rationer {
     int look(ShelfPlan plan, int at, double fleetBytesPerS, int awaited, long nowUs) {
         Holders all = index.holders(plan.shelves[at]);
         index.purge(all, 0, all.slots.length);
-        copyWorth.begin(plan, at, fleetBytesPerS, awaited);
+        copyWorth.begin(plan, at, fleetBytesPerS);
+        this.awaited = awaited;
         holders.clear();
         for (long entry : all.slots) {
             Member box = entry == 0 ? null : index.holder(entry);
@@ -93,9 +101,10 @@ final class Rationer {
                 copyWorth.count(box, holders.getLast().cells, 1);
             }
         }
+        int kept = awaitedWithFewer(PREHEAT_COPIES + 1, List.of());
         for (Fill holder : holders) {
             if (holder.box.fillingUntilUs <= nowUs) {
-                appraise(plan, at, holder.box, holder.cells);
+                appraise(plan, at, holder.box, holder.cells, kept);
             }
         }
         return holders.size();
@@ -127,19 +136,34 @@ final class Rationer {
             }
         }
         coming.forEach(fill -> copyWorth.count(fill.box, fill.cells, 1));
+        int owed = awaitedWithFewer(PREHEAT_COPIES, coming);
         Fill taken = null;
         for (int nth = 0; nth < offers.size() && taken == null; nth++) {
-            taken = choose(plan, at, offers.get(nth).box, offers.get(nth).cells, leastSpared);
+            taken = choose(plan, at, offers.get(nth).box, offers.get(nth).cells, leastSpared, owed);
         }
         coming.forEach(fill -> copyWorth.count(fill.box, fill.cells, -1));
         return taken;
+    }
+
+    /** Counting the copies that are on their way. */
+    private int awaitedWithFewer(int copies, List<Fill> coming) {
+        int fewer = 0;
+        for (int rest = awaited; rest != 0; rest &= rest - 1) {
+            int cell = Integer.lowestOneBit(rest);
+            long count = Stream.concat(holders.stream(), coming.stream())
+                    .filter(fill -> (fill.cells & cell) != 0)
+                    .limit(copies)
+                    .count();
+            fewer |= count < copies ? cell : 0;
+        }
+        return fewer;
     }
 
     private boolean suits(ShelfPlan plan, Member box, boolean isSeed, long nowUs) {
         return roster.isUsable(box, nowUs) && box.shelves < Shelf.MAX_PER_BOX && plan.suits(box, isSeed, roster.size());
     }
 
-    private @Nullable Fill choose(ShelfPlan plan, int at, Member box, int offered, double leastSpared) {
+    private @Nullable Fill choose(ShelfPlan plan, int at, Member box, int offered, double leastSpared, int owed) {
         ShelfPlan.Cells sizes = plan.cellsOf(at);
         int lacked = plan.cells[at] & ~index.cells(plan.shelves[at], box);
         long mostBytes = capacity(box) - sizes.bytes(plan.cells[at] & ~lacked);
@@ -147,7 +171,7 @@ final class Rationer {
         int best = 0;
         for (int rest = offered & lacked; rest != 0; rest &= rest - 1) {
             int cell = Integer.numberOfTrailingZeros(rest);
-            double spared = copyWorth.spared(box, cell, 1);
+            double spared = (owed >>> cell & 1) != 0 ? Float.MAX_VALUE : copyWorth.spared(box, cell, 1);
             int portion = withLowest(cell, lacked);
             if (spared >= leastSpared && sizes.bytes(portion) <= mostBytes) {
                 worths[cell] = spared / sizes.bytesPerS(portion);
@@ -160,7 +184,7 @@ final class Rationer {
             return null;
         } else if (sizes.bytes(portion) > freeBytes) {
             if (worths[best] > BETTER * box.cheapest
-                    && copyWorth.spared(box, best, 1) > SLIGHT_HARM
+                    && ((owed >>> best & 1) != 0 || copyWorth.spared(box, best, 1) > SLIGHT_HARM)
                     && !claims.containsKey(plan.shelves[at])) {
                 box.claim = new Claim(box, plan.shelves[at], sizes.bytes(portion), worths[best], walk);
                 claims.put(plan.shelves[at], box.claim);
@@ -179,9 +203,9 @@ final class Rationer {
     }
 
     /** Upper tiers come first, since the lowest may go only once they have. */
-    private void appraise(ShelfPlan plan, int at, Member box, int held) {
+    private void appraise(ShelfPlan plan, int at, Member box, int held, int kept) {
         int left = held;
-        for (int rest = held; rest != 0; rest ^= Integer.highestOneBit(rest)) {
+        for (int rest = held & ~kept; rest != 0; rest ^= Integer.highestOneBit(rest)) {
             int bit = Integer.highestOneBit(rest);
             int cell = Integer.numberOfTrailingZeros(bit);
             if ((Shelf.withDependants(bit) & left) != bit) {

@@ -63,9 +63,6 @@ public final class OnlyCopies implements ControlClient.CopyCheck {
      */
     @Override
     public void requireCopies(Listing now) throws InterruptedException {
-        if (!now.settings().spec().origins().equals(listing.settings().spec().origins())) {
-            throw new BadInput("another `apply` has changed the origins; run this again");
-        }
         listing = now;
         answering = ServerSurvey.of(client, now.settings().spec().origins(), PROBE_TIMEOUT)
                 .answers()

@@ -95,6 +95,23 @@ class OnlyCopiesTest {
     }
 
     @Test
+    void aCapThatIsAppliedWhileCopiesAreCheckedStays(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder)) {
+            ClusterSpec was = cluster.dir.spec();
+            ClusterSpec lower = new ClusterSpec(
+                    was.capBytesPerS() / 2, was.regions(), was.origins(), was.ledgers(), was.controls());
+
+            assertThatThrownBy(() -> cluster.control.retire(
+                            withoutSecond(was),
+                            false,
+                            _ -> assertDoesNotThrow(() -> cluster.control.apply(lower, false))))
+                    .hasMessageContaining("run this again");
+
+            assertThat(cluster.control.listing().settings().spec()).isEqualTo(lower);
+        }
+    }
+
+    @Test
     void aTitleWhoseHolderIsRetiredJustBeforeItIsListedIsSentAgain(@TempDir Path folder) throws Exception {
         Files.write(folder.resolve("0.ts"), TestSegments.bytes(1_000, 1));
         Path playlist = Files.writeString(

@@ -309,8 +309,13 @@ public final class ControlClient implements AutoCloseable {
     /** The same for a spec that retires origins. It takes effect only on a catalogue that has passed the check. */
     public long retire(ClusterSpec spec, boolean movedAreStopped, CopyCheck check)
             throws IOException, InterruptedException {
+        ClusterSpec was = listing().settings().spec();
         for (int round = 1; ; round++) {
             Listing seen = listing();
+            if (!seen.settings().spec().equals(was)) {
+                throw new BadInput(
+                        "another command has changed the servers or the cap; put that in cluster.toml, and run this again");
+            }
             check.requireCopies(seen);
             try {
                 return noted(send(

@@ -7,21 +7,23 @@ import hearthcast.protocol.Scatter;
 import java.util.Collection;
 import java.util.stream.Stream;
 
-/** Sums up which origins there are and what they must hold, so that a retirement is refused if either has changed since its check. */
+/** Sums up the servers, the cap and what origins must hold, so that a retirement is refused if any has changed since its check. */
 final class OriginDuties {
     static final String CHANGED =
-            "titles were published, or origins changed, while copies were checked; run this again";
+            "titles were published, or the cluster changed, while copies were checked; run this again";
 
     static final String RETIRED = "an origin has been retired since the title's copies were counted";
 
     private OriginDuties() {}
 
     static long digest(ClusterSpec spec, Collection<CatalogPage> pages) {
-        long ofOrigins = spec.origins().stream()
-                .mapToLong(origin ->
-                        Scatter.mix(~((long) origin.hostAndPort().hashCode() << Integer.SIZE | origin.index())))
+        long ofServers = spec.servers().stream()
+                .mapToLong(server ->
+                        Scatter.mix(~((long) server.hostAndPort().hashCode() << Integer.SIZE | server.index())))
                 .sum();
-        return ofOrigins + pages.stream().mapToLong(OriginDuties::digest).sum();
+        return ofServers
+                + spec.capBytesPerS()
+                + pages.stream().mapToLong(OriginDuties::digest).sum();
     }
 
     private static long digest(CatalogPage page) {

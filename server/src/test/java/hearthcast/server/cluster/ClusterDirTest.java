@@ -48,6 +48,14 @@ class ClusterDirTest {
     }
 
     @Test
+    void aLongCommandRewritesTheJoinFileWithTheTokenThatItHasNow() throws IOException {
+        ClusterDir early = NewCluster.init(temp.resolve("a"), spec);
+        early.join().with(spec, "replaced").write(early.joinFile());
+
+        assertThat(early.joinNow().enrolmentToken()).isEqualTo("replaced");
+    }
+
+    @Test
     void withoutASeedEveryClusterHasItsOwn() {
         ClusterDir a = NewCluster.init(temp.resolve("a"), spec);
         ClusterDir b = NewCluster.init(temp.resolve("b"), spec);
