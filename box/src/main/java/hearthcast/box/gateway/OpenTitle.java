@@ -322,6 +322,7 @@ final class OpenTitle {
     }
 
     private Contents show(Contents loaded) {
+        playback.parts().readRecords(loaded, indexAge());
         index = loaded;
         confirmedNs = clockNs.getAsLong();
         movedNs = confirmedNs;
