@@ -182,6 +182,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Where the time goes in the evening peak](where-time-goes.md)
 - [Turns: bounding what reaches an origin](turns.md)
 - [Knocks that kept shards behind](knocks.md)
+- [A fleet that gets no answers](unanswered-fleets.md)
 - [Homes that are short of CPU](short-of-cpu.md)
 - [The box on ARM and on Android](devices.md)
 - [Start-up time, and tests side by side](start-up.md)

@@ -1,6 +1,6 @@
 # When schedulers die, or all restart
 
-Both problems come from [the whole fleet's first run](whole-fleet.md). **Neither is solved at that size.**
+Both problems come from [the whole fleet's first run](whole-fleet.md). **Neither is solved at that size.** The flood after a restart has since been [ended on one machine](unanswered-fleets.md).
 
 ## The generator was not a home
 

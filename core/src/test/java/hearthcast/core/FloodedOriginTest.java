@@ -152,7 +152,10 @@ class FloodedOriginTest {
     @Test
     @ExpectedToFail(value = "standing turns are further apart than a request", withExceptions = AssertionError.class)
     void inALargeFleetViewersStillBidOnceEveryShardIsDead() {
-        assertThat(biddersOnceShardsAndBoxesDie(600)).isEqualTo(STRANDED);
+        // The last few of one crowd can all be lucky.
+        assertThat(IntStream.of(560, 600, 640)
+                        .mapToLong(viewers -> new FloodedOriginTest().biddersOnceShardsAndBoxesDie(viewers)))
+                .containsOnly((long) STRANDED);
     }
 
     /** All play from boxes. Only the last few then want another segment, so the origin's link is clear. */

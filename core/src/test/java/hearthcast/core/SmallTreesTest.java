@@ -14,6 +14,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.message.AskDecoder;
 import hearthcast.protocol.message.OrderDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,30 @@ class SmallTreesTest {
         publish(3);
 
         assertThatARootIsReplaced();
+    }
+
+    @Test
+    void aChannelKeepsItsTreesWhenItsFirstShardReturns() {
+        stage.topology = new Stage(SHARD_A, SHARD_B).topology;
+        origin = stage.origin(20_000_000);
+        List<Long> shards = List.of(SHARD_A, SHARD_B);
+        shards.forEach(stage::shard);
+        long first = shards.get(stage.topology.regions().getFirst().choice(~SegmentKey.title(LIVE), 0));
+        begin(40);
+        stage.stop(first);
+        publish(60);
+        List<Long> roots = roots();
+
+        stage.shard(first);
+        stage.sent.clear();
+        publish(40);
+
+        assertThat(stage.sent(OrderDecoder.TEMPLATE_ID)).noneMatch(order -> order.from() == first);
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID))
+                .noneMatch(
+                        ask -> ask.to() == first && ask.read(new AskDecoder()).count() > 0);
+        assertThat(roots()).hasSameElementsAs(roots);
+        assertThatRelaysCarry(LIVE);
     }
 
     @Test

@@ -333,6 +333,11 @@ public final class BoxAgent implements Source {
         }
 
         @Override
+        public boolean relays() {
+            return stock.copies.hasRelay();
+        }
+
+        @Override
         public void settle() {
             stock.shelves.followCatalog();
         }

@@ -194,6 +194,10 @@ final class Copies {
         }
     }
 
+    boolean hasRelay() {
+        return copies.stream().anyMatch(Relay.class::isInstance);
+    }
+
     boolean isEmpty() {
         return copies.isEmpty();
     }

@@ -57,12 +57,14 @@ public final class Asker {
 
     private record Open(long number, long sentUs, long shard, int rendition, Listener listener) {}
 
-    private record OpenKnock(long number, Consumer<TurnDecoder> listener) {}
+    private record OpenKnock(long number, long shard, Consumer<TurnDecoder> listener) {}
 
     /** A restore can give a title's id to another edition, which counts afresh. */
     private record Rendition(int number, Nonce edition) {}
 
     private record Review(Grant grant, long shard, Outcome outcome, float bytesPerS) {}
+
+    final Silence silence = new Silence();
 
     private final HomeLink link;
     private final Reach reach;
@@ -117,6 +119,7 @@ public final class Asker {
         AskEncoder.ReviewsEncoder group = ask.reviewsCount(due.size());
         due.forEach(review -> write(review, group.next().review()));
         link.sendPadded(shard, ask, Sizes.answerBytes(grants) + Sizes.LAYOUT_BYTES + Sizes.RATION_BYTES);
+        silence.onSent(shard, now, link.env().random());
         boolean isFar =
                 isAbroad(shard) && !link.directory().topology().origins().contains(shard);
         link.counters().increment(isFar ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
@@ -127,10 +130,16 @@ public final class Asker {
         if (knocks.size() == MAX_OPEN_KNOCKS) {
             knocks.removeFirst();
         }
-        knocks.add(new OpenKnock(nextNumber, listener));
+        knocks.add(new OpenKnock(nextNumber, shard, listener));
         KnockEncoder knock = link.begin(new KnockEncoder()).number(nextNumber++);
         link.send(shard, knock.origin(origin).need(need).unheard((short) (isUnheard ? 1 : 0)));
+        silence.onSent(shard, link.nowUs(), link.env().random());
         link.counters().increment(HomeCounter.KNOCKS);
+    }
+
+    /** Now, if an ask or a knock may go to this server. Otherwise when to look again. */
+    public long dueUs(long server) {
+        return silence.dueUs(server, link.nowUs());
     }
 
     /**
@@ -163,8 +172,12 @@ public final class Asker {
     }
 
     public boolean isSuspect(long shard) {
-        return (!saidDown.isEmpty() && link.nowUs() < saidDownUntilUs && saidDown.contains(shard))
+        return isSaidDown(shard)
                 || (!suspectUntilUs.isEmpty() && suspectUntilUs.getOrDefault(shard, 0L) > link.nowUs());
+    }
+
+    boolean isSaidDown(long shard) {
+        return !saidDown.isEmpty() && link.nowUs() < saidDownUntilUs && saidDown.contains(shard);
     }
 
     /** The newest segment of a live rendition that was played or that any answer has mentioned, or -1. */
@@ -288,6 +301,11 @@ public final class Asker {
             return;
         }
         open.remove(ask);
+        if (isAbroad(ask.shard)) {
+            silence.onAnswerAbroad(ask.shard);
+        } else {
+            silence.onAnswer(ask.shard, answer);
+        }
         (isAbroad(ask.shard) ? abroad : atHome).sample(now - ask.sentUs);
         congestedUntilUs = answer.flags().congested() ? now + SUSPECT_US : congestedUntilUs;
         boolean mayBeCutOff = answer.liveEdge() >= 0 && !isCurrent(ask.rendition, answer);
@@ -306,6 +324,7 @@ public final class Asker {
     private void onTurn(TurnDecoder turn) {
         for (int at = 0; at < knocks.size(); at++) {
             if (knocks.get(at).number == turn.number()) {
+                silence.onAnswer(knocks.get(at).shard);
                 knocks.remove(at).listener.accept(turn);
                 return;
             }

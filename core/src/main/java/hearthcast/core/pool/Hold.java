@@ -43,6 +43,11 @@ final class Hold {
         untilUs = Math.max(untilUs, nowUs + (long) (ownShare * (double) lengthUs));
     }
 
+    /** Its end comes no later than that of a first sign would. */
+    void shorten(long nowUs) {
+        untilUs = Math.min(untilUs, nowUs + (long) (ownShare * (double) lengths.leastUs));
+    }
+
     private void lengthen(long nowUs, long leastLengthUs) {
         if (!isOn(nowUs)) {
             lengthUs = isWary(nowUs) ? 2 * lengthUs : lengths.leastUs;

@@ -97,6 +97,11 @@ public final class Jam {
         }
     }
 
+    /** The first reply since the way was blocked has met no queue. So the way was cut, and how long that lasted says nothing of any load. */
+    void onReconnected(long nowUs) {
+        hold.shorten(nowUs);
+    }
+
     /** Something has come. A reply that was overdue by less than any queue shows that the way was not blocked after all. */
     void onHeard(long nowUs) {
         blockedUs = nowUs - blockedUs < Delay.LEAST_QUEUE_US ? Times.LONG_AGO : blockedUs;

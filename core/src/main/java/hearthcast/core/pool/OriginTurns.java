@@ -96,17 +96,22 @@ final class OriginTurns {
         if (knocking != null && now >= overdueUs) {
             knocking = null;
             unanswered++;
-            shard = knockedAt;
-            moveOn();
-            issuer = knockedAt == issuer ? shard : issuer;
+            leave(knockedAt);
         }
         boolean mayStand = unanswered > 0 || (spacingUs <= AMPLE_SPACING_US && !isUnheard);
         if (spacingUs == 0 || takeHeld(now) || (mayStand && takeStanding(now))) {
             return true;
         }
         if (now >= barredUntilUs[need.value()] && (knocking == null || need.value() > knocking.value())) {
+            long at = need == Need.FIRST_COPY ? issuer : shard;
+            if (asker.dueUs(at) > now) {
+                onUnanswered();
+                leave(at);
+                waking.alarm.wakeAt(asker.dueUs(shard));
+                return false;
+            }
             knocking = need;
-            knockedAt = need == Need.FIRST_COPY ? issuer : shard;
+            knockedAt = at;
             overdueUs =
                     now + Backoff.doubled(asker.overdueUs(knockedAt, unanswered == 0), unanswered, LONGEST_KNOCK_US);
             asker.knock(knockedAt, origin, need, isUnheard, turn -> {
@@ -149,6 +154,12 @@ final class OriginTurns {
                 barredUntilUs[each] = Math.max(barredUntilUs[each], untilUs);
             }
         }
+    }
+
+    private void leave(long silent) {
+        shard = silent;
+        moveOn();
+        issuer = silent == issuer ? shard : issuer;
     }
 
     private void moveOn() {

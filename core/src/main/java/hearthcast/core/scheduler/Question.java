@@ -44,6 +44,9 @@ final class Question {
     /** Whether it is for a channel whose first shard is drained. That one still answers, so the home does not pass it over. */
     boolean isAnchorDrained;
 
+    /** The bit of the asker's first shard for a channel, if that shard's boxes still relay it here; or 0. */
+    long emptiedShard;
+
     /** Whether it is for a channel, and from a home that would be sent to this very shard if the channel spread. */
     boolean isAtOwnShard;
 

@@ -163,8 +163,10 @@ final class EdgeProbe {
     }
 
     private void send(long to) {
-        link.witness().askSent(false);
-        asker.send(to, asker.begin(segment), segment, 0, List.of(), this::onAnswer);
+        if (asker.dueUs(to) <= link.nowUs()) {
+            link.witness().askSent(false);
+            asker.send(to, asker.begin(segment), segment, 0, List.of(), this::onAnswer);
+        }
     }
 
     private void onAnswer(long from, AnswerDecoder answer) {

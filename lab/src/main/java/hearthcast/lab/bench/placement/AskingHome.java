@@ -34,6 +34,7 @@ final class AskingHome {
     long countedUs = Times.LONG_AGO;
 
     // The need in hand.
+    int need;
     long dueUs;
     boolean open;
     long neededUs;

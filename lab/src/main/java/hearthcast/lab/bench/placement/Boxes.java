@@ -213,7 +213,8 @@ final class Boxes {
                 AckDecoder.PorterDecoder offer = ack.porter().next();
                 boolean isOpen = fleet.isBox(offer.box())
                         && HomeLine.of(fleet.mix(), offer.box()).router() == Router.OPEN;
-                wire.counts.add(Count.WRONG_PAIR, isOpen ? 0 : 1);
+                // An offer of no box withdraws the last.
+                wire.counts.add(Count.WRONG_PAIR, isOpen || offer.box() == 0 ? 0 : 1);
                 box.truth.porter = offer.address();
             }
         }

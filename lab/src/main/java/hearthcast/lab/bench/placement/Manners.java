@@ -1,6 +1,7 @@
 package hearthcast.lab.bench.placement;
 
 import hearthcast.core.pool.RoundTrip;
+import hearthcast.core.pool.Silence;
 import hearthcast.protocol.Times;
 import hearthcast.protocol.message.AnswerDecoder;
 
@@ -16,6 +17,7 @@ final class Manners {
     private static final long YOUNG_US = 5_000_000;
 
     final RoundTrip roundTrip = new RoundTrip(FIRST_GUESS_US);
+    final Silence silence = new Silence();
     long congestedUntilUs = Times.LONG_AGO;
 
     private long overdue;
@@ -32,6 +34,7 @@ final class Manners {
 
     /** Returns whether the home now tells its boxes to look for their shards. */
     boolean onAnswer(int shard, AnswerDecoder answer, long nowUs) {
+        silence.onAnswer(shard, answer);
         overdue &= ~(1L << shard);
         down = answer.down() & ~(1L << shard);
         downUntilUs = nowUs + DOWN_US;

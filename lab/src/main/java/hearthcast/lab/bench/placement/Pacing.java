@@ -8,7 +8,7 @@ import hearthcast.protocol.Scatter;
 
 /**
  * Where and when a viewer asks again, by the rules of the product's {@code Search}, which needs a whole home to run. It is
- * harder on shards in two ways: a need's first ask is never put off, and none goes to another region.
+ * harder on shards in two ways: a need's first ask is put off only by the home's silence, and none goes to another region.
  */
 final class Pacing {
     static final long URGENT_US = 3_000_000;
@@ -33,11 +33,26 @@ final class Pacing {
         this.wire = wire;
     }
 
-    int nextShard(AskingHome pool) {
-        for (int left = PLACES; left > 0 && isPassedOver(pool); left--) {
+    /** As {@code Search.chooseShard}. */
+    long chooseShard(AskingHome pool) {
+        for (int left = PLACES; left > 0 && isPassedOver(pool, pool.place); left--) {
             pool.place = (pool.place + 1) % PLACES;
         }
-        return shardAt(pool, pool.place);
+        long dueUs = dueUs(pool, pool.place);
+        for (int step = 1; step < PLACES && dueUs > wire.nowUs(); step++) {
+            int at = (pool.place + step) % PLACES;
+            dueUs = Math.min(dueUs, isPassedOver(pool, at) ? dueUs : dueUs(pool, at));
+            pool.place = dueUs > wire.nowUs() ? pool.place : at;
+        }
+        return dueUs;
+    }
+
+    int shard(AskingHome pool) {
+        return pool.ownShard >= 0 ? pool.ownShard : shardAt(pool, pool.place);
+    }
+
+    private long dueUs(AskingHome pool, int place) {
+        return pool.manners.silence.dueUs(shardAt(pool, place), wire.nowUs());
     }
 
     /** Notes an ask, and returns when that is overdue. */
@@ -46,6 +61,9 @@ final class Pacing {
         boolean isPrompt = pool.unanswered == 0 && pool.owner != null && now >= pool.manners.congestedUntilUs;
         long slowerUs = Math.clamp(pool.unanswered++ - 1, 0, 8) * (insists(pool) ? SLOWER_US / 3 : SLOWER_US);
         pool.manners.onAsked(now);
+        if (pool.owner != null) {
+            pool.manners.silence.onSent(shard(pool), now, wire.random());
+        }
         return now + pool.manners.roundTrip.overdueUs() + (isPrompt ? 0 : PATIENCE_US) + slowerUs;
     }
 
@@ -97,7 +115,7 @@ final class Pacing {
     private void moveOn(AskingHome pool, long fromUs) {
         do {
             pool.place = (pool.place + 1) % PLACES;
-        } while (pool.place >= NEAR && isPassedOver(pool));
+        } while (pool.place >= NEAR && isPassedOver(pool, pool.place));
         if (pool.place == 0) {
             boolean desperate = pool.isUrgent(fromUs) && !pool.served;
             long pauseUs = desperate
@@ -107,9 +125,8 @@ final class Pacing {
         }
     }
 
-    private boolean isPassedOver(AskingHome pool) {
-        return suspects(pool, pool.place)
-                || (pool.place >= NEAR && !pool.crowd && !suspects(pool, 0) && !suspects(pool, 1));
+    private boolean isPassedOver(AskingHome pool, int place) {
+        return suspects(pool, place) || (place >= NEAR && !pool.crowd && !suspects(pool, 0) && !suspects(pool, 1));
     }
 
     private boolean suspects(AskingHome pool, int place) {
