@@ -106,6 +106,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [No earlier publisher undoes a removal](removals.md)
 - [What is left when a page is lost](salvage.md)
 - [Sealing an event's past](sealed-past.md)
+- [One seam for a ladder, and a past that only grows](one-seam.md)
 - [Hours and a budget for filling](filling.md)
 - [The publisher's packages](publisher-packages.md)
 

@@ -76,6 +76,25 @@ class GrowingPastTest extends LadderStage {
         assertThat(text("v.m3u8")).contains("#EXT-X-PLAYLIST-TYPE:EVENT");
     }
 
+    @Test
+    void anMpdsOutlastsARunThatStatesADepth() throws Exception {
+        encoder.window = 1000;
+        start(encoder, "top.mpd", false);
+        for (int n = 0; n < 6; n++) {
+            encoder.segment(n, HIGH);
+            String mpd = Files.readString(encoder.folder.resolve("top.mpd"));
+            encoder.write("top.mpd", mpd.replaceFirst("timeShiftBufferDepth='.*?'", ""));
+            pass(SEGMENT_MS);
+        }
+
+        encoder.restart("b", 12);
+        for (int n = 0; n < 12; n++) {
+            encode(n, HIGH);
+        }
+
+        assertThat(timeline(2)).hasSize(18).startsWith("0 s: a 900 0");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void soundThatWasAwayHasGapsForThatTime(boolean saysEvent) throws Exception {
@@ -88,7 +107,7 @@ class GrowingPastTest extends LadderStage {
         packager.restart(46, "sound");
         packager.play(3);
 
-        assertThat(outline("sound")).isEqualTo("a1 0..5, gap x40" + (saysEvent ? " | " : ", ") + "a2 46..48");
+        assertThat(outline("sound")).isEqualTo("a1 0..5, gap x40, a2 46..48");
         assertThat(seen("sound")).allMatch(one -> one.seconds() == 2);
         assertThat(seen("v").getLast().discontinuities())
                 .isEqualTo(seen("sound").getLast().discontinuities());
@@ -130,6 +149,27 @@ class GrowingPastTest extends LadderStage {
         packager.play(2);
 
         assertThat(outline("subs")).isEqualTo(outline("v")).startsWith("a1 0..5 | a2 0..");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"w, false", "w, true", "other/w, false"})
+    void aPlaylistThatARestartRenamesKeepsItsPathAndItsPast(String name, boolean publisherToo) throws Exception {
+        Packager packager = new Packager("a", "v");
+        Files.createDirectory(packager.files.folder.resolve("other"));
+        publish(packager, false);
+        packager.play(6);
+
+        packager.list(name);
+        packager.restart(0);
+        packager.play(2);
+        if (publisherToo) {
+            publish(packager, false);
+        }
+        packager.play(2);
+
+        assertThat(cluster.text("tv/top.m3u8")).contains("\nv.m3u8").doesNotContain("w.m3u8");
+        assertThat(outline("v")).isEqualTo("a1 0..5 | a1 0..3");
+        assertThat(seen("v").getLast().content()).isEqualTo("a1 " + name + " 3");
     }
 
     @Test

@@ -91,7 +91,9 @@ abstract class LadderStage extends ChannelStage {
                         .append("#EXT-X-MEDIA-SEQUENCE:%d\n".formatted(first))
                         .append(saysEvent ? "#EXT-X-PLAYLIST-TYPE:EVENT\n" : "");
                 for (int n = first; n < until; n++) {
-                    text.append(tags.apply(n)).append("#EXTINF:2,\n").append(file(one, n) + "\n");
+                    text.append(tags.apply(n))
+                            .append("#EXTINF:2,\n")
+                            .append(file(one, n).replaceFirst(".*/", "") + "\n");
                 }
                 files.write(one + ".m3u8", text.toString());
             }

@@ -110,6 +110,22 @@ class OneSeamTest extends LadderStage {
     }
 
     @Test
+    void subtitlesThatWereBehindGetWhatTheyLackFromTheSpare() throws Exception {
+        Packager packager = new Packager("a", "v", "subs");
+        Packager spare = new Packager("b", "v", "subs");
+        publish(packager, false);
+        packager.play(5);
+        packager.play(1, "v");
+
+        spare.make(7);
+        publish(spare, false);
+        pass(SEGMENT_MS);
+
+        assertThat(outline("v")).isEqualTo("a1 0..5 | b1 6..6");
+        assertThat(outline("subs")).isEqualTo("a1 0..4 | b1 5..6");
+    }
+
+    @Test
     void anAdThatBothEncodersPlayDoesNotMakeThemOne() throws Exception {
         Packager packager = new Packager("a", "v");
         Packager spare = new Packager("b", "v");

@@ -337,6 +337,7 @@ class PublishedPartsTest extends ChannelStage {
     }
 
     private LiveChannel goOnAir() throws IOException {
+        cluster.clocks = () -> Map.of(0, nowMs);
         segment("a");
         LiveChannel channel = start(encoder, "v.m3u8", false);
         pass(SEGMENT_MS);

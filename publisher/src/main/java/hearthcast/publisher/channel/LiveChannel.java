@@ -820,7 +820,11 @@ public final class LiveChannel {
                 ? new Leap(env.calendar(), index, ageMs, stored == null && isPastLost(index, watched.id()))
                 : null;
         // A short window's players are better off at the edge.
-        long missedMs = LiveStream.hasLongPast(index, 2 * RETURN_MS) ? ageMs : 0;
+        long missedMs = LiveStream.hasLongPast(index, 2 * RETURN_MS)
+                ? ageMs
+                : Math.min(
+                        ageMs,
+                        quietMs(watched.tracks().get(TrackLayout.INDEX_TRACK).segmentMs()));
         stream.adopt(
                 destination,
                 watched,

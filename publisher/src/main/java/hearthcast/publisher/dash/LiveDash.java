@@ -186,7 +186,9 @@ public final class LiveDash implements LiveManifest {
     @Override
     public Map<String, String> render(boolean ended, int listedTracks) {
         past.onRender(ended);
-        return Map.of(file.file().path(), players.render(Objects.requireNonNull(source), ended, listedTracks));
+        return Map.of(
+                file.file().path(),
+                players.render(Objects.requireNonNull(source), timeline.run(), ended, listedTracks));
     }
 
     @Override
@@ -239,7 +241,7 @@ public final class LiveDash implements LiveManifest {
         notePace(mpd);
         if (source == null) {
             mpd.notice().ifPresent(title.notices);
-            timeline.start(mpd, nowMs);
+            timeline.start(mpd, content.url() == null ? content.stat().modifiedMs() : 0, nowMs);
         } else if (!timeline.carryOn(mpd, nowMs)) {
             title.notices.accept(mpd.path() + " started over; players will see a new period");
         }

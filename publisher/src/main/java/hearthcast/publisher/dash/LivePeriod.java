@@ -2,6 +2,7 @@ package hearthcast.publisher.dash;
 
 import hearthcast.client.index.MpdEvents;
 import hearthcast.client.index.TrackLayout;
+import hearthcast.core.catalog.Track;
 import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveFiles.Placed;
 import hearthcast.publisher.live.PageSizes;
@@ -167,6 +168,18 @@ final class LivePeriod {
     /** How far all its sound and pictures go that are running, on the players' timeline. */
     long endMs(int segmentMs) {
         return startMs + LiveEdge.leastRunning(endsMs(), segmentMs);
+    }
+
+    /** Where another run may follow it: after its foremost rung, so that no time that players have had gets other pictures. */
+    long seamMs(int segmentMs) {
+        Map<Integer, Long> ends = new HashMap<>();
+        series.values().stream()
+                .filter(one -> one.isPlayed)
+                .forEach(one ->
+                        ends.merge(one.lane.type.equals("video") ? Track.NONE : one.track, one.endMs(), Math::max));
+        return ends.isEmpty()
+                ? endMs(segmentMs)
+                : startMs + LiveEdge.leastRunning(List.copyOf(ends.values()), segmentMs);
     }
 
     /** Where the last of them ends. */

@@ -3,6 +3,7 @@ package hearthcast.publisher.dash;
 import hearthcast.publisher.dash.LiveEdge.End;
 import hearthcast.publisher.dash.LivePeriod.Series;
 import hearthcast.publisher.dash.SourcePeriod.Mark;
+import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.publisher.read.Ladder;
@@ -71,6 +72,9 @@ final class LiveTimeline {
     /** Where this run's newest sound or picture ends. */
     private long reachedMs = NO_TIME;
 
+    /** On its own timeline, where an encoder's listing ends that seems to have stopped before players' segments did. */
+    private long stoppedAtMs = NO_TIME;
+
     private boolean isSplicing;
     private boolean continuesAdopted;
     private boolean wroteAdopted;
@@ -112,14 +116,18 @@ final class LiveTimeline {
         players.leap(leap);
     }
 
-    /** Takes the encoder's first manifest. */
-    void start(Mpd mpd, long nowMs) {
+    /**
+     * Takes the encoder's first manifest.
+     *
+     * @param writtenMs its date if it is a file on this machine, and otherwise 0
+     */
+    void start(Mpd mpd, long writtenMs, long nowMs) {
         edge.restart(mpd.startMs());
         continuesAdopted = !leaps && findAdopted(mpd);
         if (continuesAdopted) {
             onListed(mpd, nowMs);
         } else {
-            startRun(mpd, nowMs);
+            startRun(mpd, writtenMs, nowMs);
         }
     }
 
@@ -165,6 +173,10 @@ final class LiveTimeline {
     boolean carryOn(Mpd mpd, long nowMs) {
         if (keepsTimeline(mpd)) {
             onListed(mpd, nowMs);
+            if (stoppedAtMs != NO_TIME && stoppedAtMs != edge.listedMs(nowMs)) {
+                startRun(mpd, nowMs); // It runs after all, by another calendar.
+                return true;
+            }
             if (!isRewound(mpd) && (edge.isOver(mpd, nowMs) || !edge.hasJumped(players.segmentMs(), nowMs))) {
                 return true;
             }
@@ -175,11 +187,22 @@ final class LiveTimeline {
 
     /** What the manifest lists beyond the end of the players' timeline will be a new period. */
     void startRun(Mpd mpd, long nowMs) {
+        startRun(mpd, 0, nowMs);
+    }
+
+    private void startRun(Mpd mpd, long writtenMs, long nowMs) {
+        boolean isDated = !players.periods().isEmpty()
+                && writtenMs <= calendar.millis()
+                && writtenMs > players.startMs() + players.endMs() - Adoption.MOST_STALE_MS;
+        stoppedAtMs = NO_TIME;
         run++;
         sources.clear();
         boolean isAdopted = run == 1 && reachedMs == NO_TIME;
         reachedMs = NO_TIME;
-        edge.restart(mpd.startMs() != Mpd.UNKNOWN ? mpd.startMs() : calendar.millis() - lengthMs(mpd));
+        edge.restart(
+                mpd.startMs() != Mpd.UNKNOWN
+                        ? mpd.startMs()
+                        : unstatedStartMs(mpd, isAdopted, isDated ? writtenMs : calendar.millis()));
         onListed(mpd, nowMs);
         isSplicing = !players.periods().isEmpty();
         if (!isSplicing) {
@@ -188,19 +211,24 @@ final class LiveTimeline {
             floorMs = NO_TIME;
         } else {
             long edgeMs = edge.listedMs(nowMs);
-            splicedMs = players.endMs();
+            splicedMs = players.periods().getLast().seamMs(players.segmentMs());
             shiftMs = edge.ownStartMs() - players.startMs();
             long freshMs = Math.max(splicedMs + players.segmentMs(), calendar.millis() - players.startMs());
             boolean isAstray =
                     edgeMs + shiftMs < splicedMs - players.segmentMs() || edgeMs + shiftMs > freshMs + LiveEdge.FAR_MS;
-            if (edgeMs != Mpd.UNKNOWN && !edge.isClocked() && isAstray) {
+            if (isAstray && isDated && Math.abs(edge.ownStartMs() + edgeMs - writtenMs) <= 2L * players.segmentMs()) {
+                stoppedAtMs = edgeMs;
+            } else if (edgeMs != Mpd.UNKNOWN && !edge.isClocked() && isAstray) {
                 // Its start time does not tell when its segments were made, so its newest is taken to be fresh.
                 shiftMs = freshMs - edgeMs;
             }
             clearanceMs = leaps ? 0 : clearanceMs(mpd, isAdopted);
             shiftMs += clearanceMs;
-            floorMs = leaps && edgeMs != Mpd.UNKNOWN
-                    ? Math.max(splicedMs, edgeMs + shiftMs - players.segmentMs())
+            // Where only the clock lists segments, the newest may have ended a segment's time ago.
+            long newestMs =
+                    edge.isClocked() && !edge.isOver(mpd, nowMs) ? edge.elapsedMs() - players.segmentMs() : edgeMs;
+            floorMs = leaps && newestMs != Mpd.UNKNOWN
+                    ? Math.max(splicedMs, newestMs + shiftMs - players.segmentMs())
                     : splicedMs;
             if (leaps) {
                 players.onSkipTo(floorMs);
@@ -475,7 +503,7 @@ final class LiveTimeline {
                 Slot slot = series == null || !mayBeIt ? null : newestIn(one, series);
                 if (series != null
                         && (slot != null
-                                ? isNewest(one, slot, series)
+                                ? !isLeftOver(one, slot, series, expectedMs) && isNewest(one, slot, series)
                                 : mayBeIt && lags(read, one, series, expectedMs))) {
                     shiftMs = isLast ? period.startMs - startOf(one, series) : shiftMs;
                     floorMs = Math.max(floorMs, period.startMs);
@@ -493,6 +521,13 @@ final class LiveTimeline {
         }
         wroteAdopted = !sources.isEmpty();
         return wroteAdopted;
+    }
+
+    /** Where only the clock lists segments, a restarted encoder's folder has the last run's files beyond those that it has made. */
+    private boolean isLeftOver(Representation one, Slot slot, Series series, long expectedMs) {
+        return one.isOpenEnded()
+                && Math.abs(startOf(one, series) - expectedMs) > SAME_START_MS
+                && (one.startMs(slot) >= one.period().endMs() || one.endMs(slot) > edge.elapsedMs());
     }
 
     /** Whether it lists other bytes for the period's newest segment. */
@@ -531,7 +566,21 @@ final class LiveTimeline {
         return (one.startMs(slot) + one.endMs(slot)) / 2 + shiftMs;
     }
 
-    /** For a manifest that names no start time. */
+    /** For a manifest that names no start time: by players' newest segment if it has that, and else by its end. */
+    private long unstatedStartMs(Mpd mpd, boolean isAdopted, long endedMs) {
+        if (isAdopted && !players.periods().isEmpty()) {
+            LivePeriod last = players.periods().getLast();
+            for (Representation one : witnesses(mpd, last).reversed()) {
+                Series series = last.series.get(one.key());
+                Slot slot = series == null ? null : newestIn(one, series);
+                if (series != null && slot != null && isNewest(one, slot, series)) {
+                    return players.startMs() + last.startMs - startOf(one, series);
+                }
+            }
+        }
+        return endedMs - lengthMs(mpd);
+    }
+
     private static long lengthMs(Mpd mpd) {
         Representation last = mpd.timed().getLast();
         List<Slot> slots = last.isOpenEnded() ? List.of() : last.liveSlots(Long.MIN_VALUE, 0);

@@ -28,6 +28,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
@@ -50,6 +52,11 @@ final class PlayersMpd {
 
     /** A long segment sets the pace for this long at least, and for twice as long at most. */
     private static final long PACE_LASTS_MS = 120_000;
+
+    private static final int NO_RUN = -2;
+    private static final int ADOPTED_RUN = -1;
+    private static final String DEPTH = "timeShiftBufferDepth";
+    private static final Pattern START_TIME = Pattern.compile("availabilityStartTime=\"([^\"]+)\"");
 
     /** The stretch in which the middles of segments lie that players lack, and that the encoder may list. */
     record Owed(long afterMs, long untilMs) {
@@ -95,6 +102,9 @@ final class PlayersMpd {
 
     /** See {@link TitleIndex#START_NOTE}. */
     private String start = "";
+
+    /** The last run that stated no depth. The past then only grows, whatever a later run or encoder states. */
+    private int eventRun = NO_RUN;
 
     private boolean hasSlid;
     private String rendered = "";
@@ -229,8 +239,12 @@ final class PlayersMpd {
         owed = ends.length == 2
                 ? new Owed(Long.parseLong(ends[0]), Long.parseLong(ends[1]))
                 : began == null ? null : Owed.upTo(Long.parseLong(began));
-        startMs = published.startMs();
+        // An end that the origins refused has no start time of its own.
+        String running = notes.get(TitleIndex.RUNNING_NOTE + path);
+        Matcher stated = START_TIME.matcher(published.isDynamic() || running == null ? "" : running);
+        startMs = stated.find() ? Instant.parse(stated.group(1)).toEpochMilli() : published.startMs();
         renderedMs = published.instantMs("publishTime");
+        eventRun = published.isDynamic() && !published.root().hasAttribute(DEPTH) ? ADOPTED_RUN : NO_RUN;
         Xml.children(published.root(), "Period")
                 .forEach(period -> nextId = Math.max(nextId, Integer.parseInt(period.getAttribute("id")) + 1));
         published.byPeriod().forEach((id, representations) -> {
@@ -285,13 +299,17 @@ final class PlayersMpd {
     }
 
     /** See {@link LiveManifest#render}. All but the periods is as the packager last wrote it. */
-    String render(Mpd mpd, boolean ended, int listedTracks) {
+    String render(Mpd mpd, int run, boolean ended, int listedTracks) {
         Element root = (Element) mpd.root().cloneNode(true);
         long behind = DELAY_SEGMENTS + (mpd.timed().stream().anyMatch(Representation::hasOpenFiles) ? 1L : 0L);
         long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), behind * segmentMs());
-        long depthMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
+        long depthMs = Math.max(mpd.millis(root, DEPTH, 0), 2 * delayMs);
         offer(ended, listedTracks);
-        boolean hasDepth = root.hasAttribute("timeShiftBufferDepth");
+        if (mpd.isDynamic() && (!root.hasAttribute(DEPTH) || run == eventRun)) {
+            eventRun = root.hasAttribute(DEPTH) ? NO_RUN : run;
+        }
+        boolean hasDepth = eventRun == NO_RUN && root.hasAttribute(DEPTH);
+        root.removeAttribute(DEPTH);
         hasSlid |= hasDepth && endMs() - depthMs - segmentMs() > periods.getFirst().startMs;
         if (hasSlid || periods.getFirst().id < lostBelowId) {
             unseal();
@@ -310,7 +328,7 @@ final class PlayersMpd {
             }
             periods.forEach(period -> period.dropBefore(oldestMs));
             openedMs.keySet().retainAll(periods);
-            root.setAttribute("timeShiftBufferDepth", Mpd.duration(depthMs));
+            root.setAttribute(DEPTH, Mpd.duration(depthMs));
         }
         periods.forEach(period -> period.keep(depthMs + 2L * segmentMs()));
         title.notes.compute(

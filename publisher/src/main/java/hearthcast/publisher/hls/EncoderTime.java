@@ -1,5 +1,6 @@
 package hearthcast.publisher.hls;
 
+import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.read.Rendition.Segment;
 import java.time.InstantSource;
@@ -16,73 +17,68 @@ final class EncoderTime {
     /** Of the newest segment that was listed, or else adopted. */
     private long madeMs;
 
+    /** Whether only its file's date tells. One that was seen to come is new in any case, and one without a date may be. */
+    private boolean isExact;
+
+    /** Of the newest segment that was adopted. */
+    private long adoptedMs;
+
     /** When the playlist could last be read. */
     private long lookedMs;
 
-    /** How much of the newest listing comes after the adopted index. */
-    private long missedMs;
-
-    private boolean goesToEdge = true;
-
-    /** Whether {@link #madeMs} was known for the first listing. Otherwise that may have been a segment old. */
-    private boolean isExact;
-
-    private boolean hasListed;
+    private boolean leaps;
 
     EncoderTime(InstantSource calendar) {
         this.calendar = calendar;
     }
 
-    /** @param missed zero if players are to go on at the edge */
-    void adopt(long missed, long atMs) {
-        missedMs = missed;
-        goesToEdge = missed == 0;
-        madeMs = atMs - missed;
+    void adopt(Adoption from) {
+        Leap leap = from.leap();
+        leaps = leap != null;
+        adoptedMs = leap != null ? calendar.millis() - leap.hiddenMs() : from.atMs() - from.missedMs();
+        madeMs = adoptedMs;
     }
 
-    /** Call after {@link #onListed}. */
+    /** Call after {@link #onNews}. */
     void onLooked() {
         lookedMs = calendar.millis();
     }
 
     /**
-     * @param fresh those that follow the newest so far without a break, as far as that is known
-     * @param writtenMs the playlist's date if it is a file on this machine, and otherwise 0
+     * The playlist ends on another segment than before.
+     *
+     * @param fresh those that follow the newest so far without a break, or null if that is not known
+     * @param writtenMs the date of the newest if it is a file on this machine, and otherwise 0
      */
-    void onListed(List<Segment> fresh, boolean follows, long writtenMs, boolean isEnded) {
+    void onNews(@Nullable List<Segment> fresh, int lastMs, long writtenMs, boolean isEnded) {
         long nowMs = calendar.millis();
-        long freshMs = durationMs(fresh);
-        long lastMs = fresh.isEmpty() ? 0 : fresh.getLast().durationMs();
-        long stillMs = 0;
-        if (!hasListed) {
-            // A file system may have a calendar of its own, so its date has to fit.
-            long mostMs = lastMs * 3 / 2 + (isEnded && !goesToEdge ? nowMs - madeMs : 0);
-            isExact = writtenMs <= nowMs && nowMs - writtenMs <= mostMs;
-            stillMs = isExact ? nowMs - writtenMs : 0;
-        }
-        // Another encoder's edge has moved on since the adoption.
-        missedMs = hasListed ? missedMs + freshMs : Math.max(missedMs, nowMs - madeMs) - stillMs;
-        boolean sawThemCome = !fresh.isEmpty() && nowMs - lookedMs <= lastMs;
-        madeMs = follows && !sawThemCome ? Math.min(nowMs - stillMs, madeMs + freshMs) : nowMs - stillMs;
-        hasListed = true;
+        // A file system may have a calendar of its own. A date that would leave out moments counts only if no more are
+        // to come.
+        boolean isBeforeAdopted = writtenMs <= adoptedMs + lastMs / 4;
+        boolean isDated = writtenMs <= nowMs
+                && (nowMs - writtenMs <= lastMs * 3L / 2
+                        || (adoptedMs > 0
+                                && writtenMs > adoptedMs - Adoption.MOST_STALE_MS
+                                && (isEnded || isBeforeAdopted)));
+        boolean sawItCome = nowMs - lookedMs <= lastMs;
+        isExact = isDated && !sawItCome;
+        madeMs = isDated ? writtenMs : fresh == null || sawItCome ? nowMs : Math.min(nowMs, madeMs + durationMs(fresh));
     }
 
     /**
      * The place of the first of these that came after the adopted index. Players have seen the older ones, as another encoder's pictures.
+     * It may be beyond them all.
      *
      * @param mostMs how far back players may be sent
      */
-    int firstMissed(List<Segment> listed, @Nullable Leap leap, long mostMs) {
+    int firstMissed(List<Segment> listed, long mostMs) {
         int segmentMs = listed.getLast().durationMs();
-        long leftMs = leap != null ? leap.hiddenMs() : goesToEdge ? 0 : Math.min(missedMs, mostMs);
-        if (isExact && (leap != null || !goesToEdge)) {
-            // In doubt, a moment is rather repeated than left out.
-            leftMs += segmentMs * 3L / 4 - (leap == null ? 0 : calendar.millis() - madeMs);
-        } else {
-            leftMs = Math.max(segmentMs, leftMs + (leap == null ? 0 : segmentMs - 1));
-        }
-        int at = listed.size();
-        while (at > 0 && leftMs >= listed.get(at - 1).durationMs()) {
+        long missedMs = leaps ? madeMs - adoptedMs : Math.min(madeMs - adoptedMs, mostMs);
+        // In doubt, a moment is rather repeated than left out.
+        long leftMs =
+                isExact ? missedMs + segmentMs * 3L / 4 : Math.max(segmentMs, missedMs + (leaps ? segmentMs - 1 : 0));
+        int at = listed.size() - (int) Math.min(0, Math.floorDiv(leftMs, Math.max(1, segmentMs)));
+        while (at > 0 && leftMs > 0 && leftMs >= listed.get(at - 1).durationMs()) {
             leftMs -= listed.get(--at).durationMs();
         }
         return at;

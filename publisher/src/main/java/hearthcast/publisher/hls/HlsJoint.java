@@ -4,6 +4,7 @@ import hearthcast.client.index.Piece;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.Uris;
+import hearthcast.origin.format.FileRole;
 import hearthcast.publisher.live.Joint;
 import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveTitle;
@@ -38,8 +39,18 @@ public final class HlsJoint {
         }
     }
 
-    /** One rendition in both programmes. */
-    private record Pair(Playlist earlier, List<Shown> before, Playlist later, List<Shown> after, long overlapMs) {
+    /**
+     * One rendition in both programmes.
+     *
+     * @param isTelling whether equal bytes are of one moment. Subtitles are often empty.
+     */
+    private record Pair(
+            Playlist earlier,
+            List<Shown> before,
+            Playlist later,
+            List<Shown> after,
+            long overlapMs,
+            boolean isTelling) {
         /** The earlier playlist's number after the last segment that is needed, if the later one loses so much of its start. */
         long until(long cutMs) {
             return first(earlier) + before.size() - within(before.reversed(), overlapMs - cutMs);
@@ -52,7 +63,7 @@ public final class HlsJoint {
                     .map(Shown::mark)
                     .collect(Collectors.toSet());
             return after.stream()
-                    .takeWhile(one -> one.piece == null || had.contains(one.mark()))
+                    .takeWhile(one -> isTelling && (one.piece == null || had.contains(one.mark())))
                     .toList();
         }
 
@@ -101,7 +112,9 @@ public final class HlsJoint {
                 .max()
                 .orElse(0);
         if (pairs.stream()
-                .noneMatch(pair -> joint.isContinued ? pair.gainsBy(kept(pair, cutMs)) : kept(pair, cutMs) > 0)) {
+                .noneMatch(pair -> joint.isContinued
+                        ? pair.isTelling && pair.gainsBy(kept(pair, cutMs))
+                        : kept(pair, cutMs) > 0)) {
             return Map.of();
         }
         int most = pairs.stream().mapToInt(pair -> kept(pair, cutMs)).max().orElse(0);
@@ -139,19 +152,23 @@ public final class HlsJoint {
             if (!playlist.isMultivariant() && !playlist.segments().isEmpty()) {
                 List<Shown> before = shown(former, joint.earlier);
                 List<Shown> after = shown(playlist, joint.later);
-                pairs.add(new Pair(former, before, playlist, after, before.isEmpty() ? 0 : overlapMs(before, after)));
+                boolean isTelling = later.values().stream()
+                        .noneMatch(top -> top.isMultivariant() && top.roleOf(path) == FileRole.SUBTITLES);
+                long overlapMs = before.isEmpty() ? 0 : overlapMs(before, after, isTelling);
+                pairs.add(new Pair(former, before, playlist, after, overlapMs, isTelling));
             }
         });
     }
 
     /** By the bytes, if one encoder made both. A slate comes again and again, so those may say little more than the clocks do. */
-    private long overlapMs(List<Shown> before, List<Shown> after) {
+    private long overlapMs(List<Shown> before, List<Shown> after, boolean isTelling) {
         long byClocksMs = Math.min(joint.overlapMs, durationMs(after) - joint.endsApartMs);
         long byBytesMs = Long.MIN_VALUE;
         long atMs = 0;
         for (Shown one : after) {
             atMs += one.durationMs;
-            if (one.piece != null
+            if (isTelling
+                    && one.piece != null
                     && one.mark() == before.getLast().mark()
                     && atMs <= byClocksMs + (long) APART * one.durationMs) {
                 byBytesMs = atMs;

@@ -54,6 +54,7 @@ public final class LiveHls implements LiveManifest {
     private final LiveRounds<Watched, Optional<Top>> topRounds = new LiveRounds<>();
     private final LiveRounds<LivePlaylist, Boolean> rounds = new LiveRounds<>();
     private final Variants variants = new Variants();
+    private final Renames renames = new Renames();
     private final LiveSeams seams = new LiveSeams();
     private final StandIn standIn = new StandIn();
     private final Watched top;
@@ -125,13 +126,20 @@ public final class LiveHls implements LiveManifest {
     /**
      * Those that are not to begin yet. One that is found finished while others run may be the last event's, which the encoder has yet
      * to write over. One that another publisher did not have follows the numbering of those that it had. Only pictures tell whether that
-     * one had this encoder.
+     * one had this encoder, and they go first, to show a playlist with a shorter listing what it has missed.
      */
     private List<LivePlaylist> waiting(long nowMs) {
-        if (!seams.hasVerdict()
-                && nowMs - openedMs < silenceMs()
-                && listed.stream().anyMatch(one -> one.isAdopted() && hasPictures(one))) {
-            return listed.stream().filter(one -> !hasPictures(one)).toList();
+        List<LivePlaylist> judges = listed.stream()
+                .filter(one -> nowMs - openedMs < silenceMs() && one.isAdopted() && hasPictures(one))
+                .toList();
+        if (judges.stream().map(LivePlaylist::standing).anyMatch(one -> one.continuesAdopted() && one.hasUntaken())) {
+            return listed.stream()
+                    .filter(one -> !one.standing().continuesAdopted())
+                    .toList();
+        }
+        if (judges.stream()
+                .anyMatch(one -> !seams.hasVerdict() || one.standing().hasUntaken())) {
+            return listed.stream().filter(one -> !judges.contains(one)).toList();
         }
         List<LivePlaylist> fresh =
                 listed.stream().filter(one -> !one.hasSegments()).toList();
@@ -187,9 +195,14 @@ public final class LiveHls implements LiveManifest {
         if (multivariant == null || published == null) {
             return reloaded();
         }
-        Variants theirs = new Variants();
-        theirs.adopt(PublishedNames.read(top.file().path(), published));
-        return theirs.named(multivariant)
+        Playlist theirs = PublishedNames.read(top.file().path(), published);
+        Variants fetched = new Variants();
+        fetched.adopt(theirs);
+        Renames local = new Renames();
+        local.adopt(theirs);
+        return local.named(
+                        fetched.named(multivariant),
+                        path -> LiveWindow.saysEvent(index.playlists().getOrDefault(path, "")))
                 .references()
                 .filter(file -> file.kind() == Kind.PLAYLIST)
                 .map(Reference::path)
@@ -198,11 +211,11 @@ public final class LiveHls implements LiveManifest {
 
     @Override
     public boolean isReady(boolean partly) {
-        return listed.stream().anyMatch(one -> one.hasSegments() && isVariant(one))
+        return listed.stream().anyMatch(one -> one.hasBegun() && isVariant(one))
                 && (partly
                         || listed.stream()
                                 .allMatch(one -> isVariant(one)
-                                        ? one.hasSegments()
+                                        ? one.hasBegun()
                                         : one.standing().isRead()));
     }
 
@@ -297,6 +310,7 @@ public final class LiveHls implements LiveManifest {
         offered = texts.getOrDefault(top.file().path(), "");
         Playlist published = PublishedNames.read(top.file().path(), offered.isEmpty() ? "#EXTM3U\n" : offered);
         variants.adopt(published);
+        renames.adopt(published);
         Set<String> named = published.references().map(Reference::path).collect(Collectors.toSet());
         List<String> otherTops = title.source.tops().stream()
                 .map(Reference::path)
@@ -405,7 +419,10 @@ public final class LiveHls implements LiveManifest {
     }
 
     private Playlist onTop(Top read) {
-        Playlist kept = read.playlist;
+        Playlist kept = renames.named(read.playlist, path -> {
+            LivePlaylist known = media.getOrDefault(path, awaited.get(path));
+            return known != null && known.saysEvent();
+        });
         if (!kept.isMultivariant()) {
             listed = List.of(follow(top.file(), null));
             listed.getFirst().seams().setPictures(true);
@@ -445,7 +462,7 @@ public final class LiveHls implements LiveManifest {
             }
             return fresh;
         });
-        playlist.moveTo(file);
+        playlist.moveTo(renames.fileOf(file));
         playlist.track()
                 .setGrade(
                         listing == null ? null : listing.gradeOf(file.path()),

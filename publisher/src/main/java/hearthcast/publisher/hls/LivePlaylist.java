@@ -101,6 +101,7 @@ final class LivePlaylist {
     private static final String RUN_NOTE = "run ";
 
     private final LiveTitle title;
+    private final String path;
     private final Watched file;
     private final LiveTrack track;
     private final LiveWindow window;
@@ -166,6 +167,10 @@ final class LivePlaylist {
     private long newestListed = -1;
 
     private long newestListedMs;
+
+    /** The last number that the {@link #time} has heard of. */
+    private long timed = -1;
+
     private boolean hasRestarted;
     private long sightedMs = LiveManifest.NEVER;
 
@@ -180,6 +185,7 @@ final class LivePlaylist {
 
     LivePlaylist(LiveTitle title, Watched file, LiveSeams ladder, IntPredicate isBeside) {
         this.title = title;
+        this.path = file.file().path();
         this.file = file;
         this.track = new LiveTrack(title, file.file().path(), isBeside);
         this.window = new LiveWindow(title, file.file().path());
@@ -193,8 +199,9 @@ final class LivePlaylist {
         this.standing = standing(0);
     }
 
+    /** As players have it. */
     String path() {
-        return entrance.path();
+        return path;
     }
 
     boolean isFetched() {
@@ -212,6 +219,10 @@ final class LivePlaylist {
     /** Whether it is an event's, whose past only grows. */
     boolean keepsAll() {
         return window.keepsAll();
+    }
+
+    boolean saysEvent() {
+        return window.saysEvent();
     }
 
     /** Whether all that it has came from another publisher. */
@@ -255,6 +266,11 @@ final class LivePlaylist {
         return window.newest() != null;
     }
 
+    /** Whether it has ever had a segment. Its window may since have filled with gaps. */
+    boolean hasBegun() {
+        return window.last() != null;
+    }
+
     String render(boolean over, int paceMs) {
         title.notes.put(RUN_NOTE + path(), seams.note() + " " + window.slidLength());
         synchronized (window) {
@@ -275,7 +291,7 @@ final class LivePlaylist {
         entries.forEach(one -> past.add(new LivePast.Had(
                 one.sourceSequence(), one.segment().reference(), one.uri().placed(), one.discontinuous(), true)));
         leap = past.next() < 0 ? null : from.leap();
-        time.adopt(from.missedMs(), from.atMs());
+        time.adopt(from);
         Placed newest = window.newest();
         edgeNote = from.index().notes().get(Joint.EDGE_NOTE + path());
         if (edgeNote != null) {
@@ -389,7 +405,7 @@ final class LivePlaylist {
     }
 
     private Standing standing(long nowMs) {
-        boolean isRunning = hasSegments() || (!isTaking && !listed.isEmpty());
+        boolean isRunning = hasBegun() || (!isTaking && !listed.isEmpty());
         return new Standing(
                 latest != null,
                 isRunning,
@@ -409,7 +425,6 @@ final class LivePlaylist {
 
     private void onListing(Playlist read, long nowMs) {
         long firstBefore = unabridgedFirst;
-        long edgeBefore = edge;
         latest = read;
         listed = read.segments();
         listedMs = nowMs;
@@ -444,12 +459,13 @@ final class LivePlaylist {
             edge = last;
             file.onNews(usualMs());
         }
-        if (!listed.isEmpty() && !isBehind()) {
-            long known = newestListed >= 0 ? edgeBefore + 1 : next;
-            time.onListed(
-                    listedFrom(known),
-                    course == Course.CONTINUES && known >= first,
-                    file.isFetched() ? 0 : file.modifiedMs(),
+        if (!listed.isEmpty() && !isBehind() && (last != timed || (course == Course.RESTARTED && !adopted))) {
+            long known = timed >= 0 ? timed + 1 : next;
+            timed = last;
+            time.onNews(
+                    course == Course.CONTINUES && known >= first ? listedFrom(known) : null,
+                    listed.getLast().durationMs(),
+                    writtenMs(),
                     ended);
         }
         if (!listed.isEmpty()) {
@@ -457,6 +473,16 @@ final class LivePlaylist {
             newestListedMs = last == newestListed ? newestListedMs : nowMs;
             newestListed = last;
         }
+    }
+
+    /** When its newest segment was written, if it is on this machine. The playlist is also written for parts, and an ad is stored. */
+    private long writtenMs() {
+        Reference newest = listed.getLast().reference();
+        Stat stat = file.isFetched() || newest == null || newest.url() != null ? null : track.tryStat(newest);
+        long listedAtMs = file.isFetched() ? 0 : file.modifiedMs();
+        return stat != null && listedAtMs - stat.modifiedMs() < listed.getLast().durationMs()
+                ? Math.min(listedAtMs, stat.modifiedMs())
+                : listedAtMs;
     }
 
     /** For a while after a restart, another mirror may list last segments of the run before that this one never did. */
@@ -511,7 +537,7 @@ final class LivePlaylist {
             toldOfLinks = true;
             title.notices.accept(path() + " links to local ads, which are left out; give their whole URLs");
         }
-        return kept;
+        return isFetched() ? kept : Renames.movedTo(path, kept);
     }
 
     private boolean take(Playlist source, long nowMs) {
@@ -520,7 +546,7 @@ final class LivePlaylist {
                 || (adopted && !listed.isEmpty() && last >= next && seams.isOverruled(last, usualMs(), nowMs));
         boolean isNewRun = restarted;
         long level = level(isNewRun, nowMs);
-        long oldest = Math.clamp(level - (restarted && adopted ? seams.lag() : 0), first, last + 1);
+        long oldest = Math.clamp(restarted && adopted ? withLag(source, level) : level, first, last + 1);
         hasHadAll = restarted && oldest > last;
         // After a leap, players that are watching go on at the newest segment. What they pass over is read later.
         long from = leap == null || ended ? oldest : Math.max(oldest, last);
@@ -536,6 +562,10 @@ final class LivePlaylist {
                 false,
                 (segment, stat) -> mayBeLeftOver(segment, stat, nowMs),
                 nowMs);
+        if (!restarted && !adopted && first == next && hasJumpedInTime(source, ready)) {
+            course = Course.RESTARTED;
+            return false;
+        }
         boolean hasContent = ready.stream().anyMatch(one -> one.content() != null);
         if (restarted) {
             history.giveUp();
@@ -595,22 +625,8 @@ final class LivePlaylist {
                     : track.track() + " " + taken.getLast().sequence + " " + taken.getLast().number;
         }
         if (!taken.isEmpty()) {
-            Entry entry = Objects.requireNonNull(window.last());
-            seams.onTaken(new LiveSeams.Edge(
-                    next - 1,
-                    entry.sequence(),
-                    entry.discontinuities(),
-                    window.addedDiscontinuities(),
-                    last,
-                    usualMs(),
-                    nowMs));
-            taken.getLast().date = isDated ? window.newestDate() : null;
-            track.expectParts(ended ? null : parts.segment(next));
-            title.madeMs.accumulateAndGet(time.madeMs(listedFrom(next)), Math::max);
+            onTaken(source, taken, nowMs);
         }
-        BitSet marked = Breaks.in(source);
-        taken.forEach(one -> past.add(new LivePast.Had(
-                one.number, one.segment.reference(), one.placed, marked.get((int) (one.number - first)), false)));
         if (restarted) {
             title.notices.accept(
                     entrance.shown() + " started over or skipped ahead; players will see a discontinuity or a jump");
@@ -628,6 +644,25 @@ final class LivePlaylist {
         return hasNews;
     }
 
+    /** The window has these now. */
+    private void onTaken(Playlist source, List<Taken> taken, long nowMs) {
+        Entry entry = Objects.requireNonNull(window.last());
+        seams.onTaken(new LiveSeams.Edge(
+                next - 1,
+                entry.sequence(),
+                entry.discontinuities(),
+                window.addedDiscontinuities(),
+                first + listed.size() - 1,
+                usualMs(),
+                nowMs));
+        taken.getLast().date = isDated ? window.newestDate() : null;
+        track.expectParts(ended ? null : parts.segment(next));
+        title.madeMs.accumulateAndGet(time.madeMs(listedFrom(next)), Math::max);
+        BitSet marked = Breaks.in(source);
+        taken.forEach(one -> past.add(new LivePast.Had(
+                one.number, one.segment.reference(), one.placed, marked.get((int) (one.number - first)), false)));
+    }
+
     /** The encoder's number of the first segment that players have not had. At a takeover, of any playlist. */
     private long level(boolean restarted, long nowMs) {
         if (!restarted || !adopted) {
@@ -637,8 +672,22 @@ final class LivePlaylist {
             return next + seams.lag();
         }
         boolean isAllNew = (leap != null && leap.isWindowLost()) || (first >= past.next() && seams.isSameEncoder());
-        long own = isAllNew ? first : first + time.firstMissed(listed, leap, mostBacklogMs(true, nowMs));
+        long own = isAllNew ? first : first + time.firstMissed(listed, mostBacklogMs(true, nowMs));
         return seams.level(own, first + listed.size() - 1, usualMs(), nowMs);
+    }
+
+    /** A listing that has none of the segments before these may be a restarted encoder's, however long it is. */
+    private boolean hasJumpedInTime(Playlist source, List<Ready> ready) {
+        return !track.goesOnInTime(ready).orElse(true) && !Breaks.in(source).get(0);
+    }
+
+    /** It makes up for no moment before one of the encoder's discontinuities, which the other playlists would not count. */
+    private long withLag(Playlist source, long level) {
+        long number = level - seams.lag();
+        long breaks = Breaks.upTo(source, level);
+        return Breaks.upTo(source, number) == breaks
+                ? number
+                : first + Breaks.in(source).previousSetBit((int) (level - first));
     }
 
     /** Whether the listing may be the last one's after it has slid, though it has none of its segments. */
@@ -662,9 +711,7 @@ final class LivePlaylist {
                 usualMs(),
                 isFresh,
                 first < past.next()
-                        || track.goesOnInTime(ready)
-                                .map(does -> !does)
-                                .orElse(isFresh && (first == past.next() || window.saysEvent())),
+                        || track.goesOnInTime(ready).map(does -> !does).orElse(isFresh && first == past.next()),
                 remnant == null ? 0 : 1,
                 hasGoneBack && title.hasFallback ? window.length() : 0);
     }
@@ -841,6 +888,6 @@ final class LivePlaylist {
             return false;
         }
         LivePast.Had end = past.findEnd(first, listed, first == next);
-        return end != null && (file.isFetched() || end.isAdopted());
+        return end != null && (file.isFetched() || (end.isAdopted() && (adopted || !track.isSubtitles())));
     }
 }

@@ -211,7 +211,7 @@ final class LiveSeams {
                         found.last,
                         own.segmentMs,
                         nowMs);
-                if (adoptedSeam > seam.discontinuities) {
+                if (hasPictures && adoptedSeam > seam.discontinuities) {
                     seam = new Seam(adoptedSeam, 0, -1, -1, Long.MIN_VALUE);
                 }
             }
@@ -290,7 +290,7 @@ final class LiveSeams {
                         && last + APART >= seam.skippedTo) {
                     return new Owed(seam.discontinuities, seam.skippedTo);
                 }
-                long from = seam.markAt - own.sequence <= APART + 1 ? seam.markAt - own.ahead() : 0;
+                long from = seam.markAt - own.ahead() <= last + APART + 1 ? seam.markAt - own.ahead() : 0;
                 return sightedMs >= seam.sinceMs ? new Owed(seam.discontinuities, from) : Owed.NOTHING;
             }
         }
@@ -351,7 +351,11 @@ final class LiveSeams {
             Lane leader = leader(start.last, start.segmentMs, nowMs);
             boolean joins = lacksSeam();
             // It has only been away, while the others went on.
-            boolean rejoins = !joins && leader != null && !start.isBroken;
+            boolean rejoins = !joins
+                    && leader != null
+                    && !start.isBroken
+                    && leader.edge().ahead() == own.ahead()
+                    && leader.edge().number >= start.number - 1;
             List<Lane> near = others().filter(other -> isWithinReach(other, other.edge().sequence - own.sequence))
                     .toList();
             long foremost = near.stream()
@@ -451,9 +455,9 @@ final class LiveSeams {
                                 || (lacksSeam()
                                         ? !other.lacksSeam()
                                         : own.last < 0
-                                                || (its.number > own.number
-                                                        && its.discontinuities > own.discontinuities)
-                                                || its.seenMs > own.seenMs + segmentMs * 3L / 2);
+                                                ? !isOtherEncoder()
+                                                : (its.number > own.number && its.discontinuities > own.discontinuities)
+                                                        || its.seenMs > own.seenMs + segmentMs * 3L / 2);
                         return hasGoneOn
                                 && its.last >= 0
                                 && lastAlike(its.segmentMs, segmentMs)

@@ -490,6 +490,10 @@ final class LiveWindow {
         return slidLength == 0 || saysEvent();
     }
 
+    static boolean saysEvent(String published) {
+        return published.contains("#" + TYPE + ":EVENT");
+    }
+
     synchronized boolean saysEvent() {
         return type.equals("EVENT") || type.equals("VOD");
     }

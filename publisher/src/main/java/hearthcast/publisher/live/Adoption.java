@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Where a publisher carries another's programme on from.
  *
  * @param index the other's last, as far as this publisher can see
- * @param missedMs how much of another encoder's newest segments players have missed; they get its very newest in any case
+ * @param missedMs how long ago its newest segment was made, or less if players are to go on near the edge
  * @param atMs when that was so, by the calendar. A playlist is adopted only once its top can be read.
  * @param leap if players may have had later indexes
  */
@@ -15,4 +15,7 @@ public record Adoption(
         TitleIndex index,
         long missedMs,
         long atMs,
-        @Nullable Leap leap) {}
+        @Nullable Leap leap) {
+    /** An encoder's file that is dated longer than this before the index's newest segment is taken to be of another calendar. */
+    public static final long MOST_STALE_MS = 120_000;
+}

@@ -224,6 +224,7 @@ public final class LiveFiles {
 
     private int edition;
     private boolean hasMoved;
+    private boolean isEnding;
 
     private long snapshots;
     private boolean knowsStock = true;
@@ -347,10 +348,13 @@ public final class LiveFiles {
                             .filter(keys::contains)
                             .toList();
                     lost.addAll(its);
-                    if (!its.isEmpty() && placed.expiresMs == LISTED && !name.startsWith(TrackLayout.LIVE_MPD_FOLDER)) {
-                        lostFiles
-                                .computeIfAbsent(Lookalike.of(pathOf(name), offset), _ -> new HashSet<>())
-                                .add(placed);
+                    if (!its.isEmpty() && placed.expiresMs == LISTED) {
+                        // The encoder knows none of an MPD's own names. Boxes go by keys.
+                        if (!name.startsWith(TrackLayout.LIVE_MPD_FOLDER)) {
+                            lostFiles
+                                    .computeIfAbsent(Lookalike.of(pathOf(name), offset), _ -> new HashSet<>())
+                                    .add(placed);
+                        }
                         its.stream()
                                 .filter(key -> SegmentKey.track(key) != TrackLayout.KEY_TRACK)
                                 .forEach(key -> lostMedia.put(key, placed));
@@ -645,6 +649,7 @@ public final class LiveFiles {
 
     /** Call when no segment will follow. */
     public synchronized void endTracks() {
+        isEnding = true;
         List.copyOf(rests.keySet()).forEach(this::sendRest);
     }
 
@@ -775,6 +780,7 @@ public final class LiveFiles {
     public synchronized void leave(int earlier, List<EditionPart> unconfirmed) {
         unstow(_ -> true);
         unsent.addAll(0, unconfirmed);
+        isEnding = false;
         lost.clear();
         lostFiles.clear();
         lostMedia.clear();
@@ -838,7 +844,8 @@ public final class LiveFiles {
         } else if (placed.expiresMs == LISTED) {
             placed.expiresMs = nowMs + placed.keepMs;
         }
-        return nowMs > placed.expiresMs || (placed.expiresMs != LISTED && isLost(placed));
+        // One that seems lost may be out of reach. But a recording would list it for good.
+        return nowMs > placed.expiresMs || (isEnding && placed.expiresMs != LISTED && isLost(placed));
     }
 
     private Placed register(Reference reference, Placed placed, byte[] content) {
