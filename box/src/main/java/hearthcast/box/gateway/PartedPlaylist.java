@@ -73,9 +73,7 @@ final class PartedPlaylist {
         nextNumber = Long.parseLong(Objects.requireNonNull(notes.get(TrackParts.NEXT_NOTE + path)));
         isEnding = notes.containsKey(TitleIndex.ENDING_NOTE + path);
         hasSeveral = uris.size() > 1;
-        isBrokenOff = lines.reversed().stream()
-                .takeWhile(line -> !line.isUri())
-                .anyMatch(line -> line.tag().equals("EXT-X-DISCONTINUITY"));
+        isBrokenOff = endsInDiscontinuity(lines);
         targetDuration = Duration.ofSeconds(Math.clamp(number(lines, "EXT-X-TARGETDURATION"), 1, Integer.MAX_VALUE));
         extension = Uris.path(uris.getLast().text().strip()).replaceFirst("^.*?(\\.\\w+)?$", "$1");
         TrackParts stated = TrackParts.in(rungs.index()).get(track);
@@ -156,13 +154,14 @@ final class PartedPlaylist {
 
     /** Whether a discontinuity comes before that entry. Parts that were made for its number are then of the run before. */
     private boolean beginsRun(int back) {
-        PlaylistLine uri = entry(back).getFirst();
+        return endsInDiscontinuity(
+                lines.subList(0, lines.lastIndexOf(entry(back).getFirst())));
+    }
+
+    private static boolean endsInDiscontinuity(List<PlaylistLine> lines) {
         return lines.reversed().stream()
-                .filter(line -> line.isUri() || line.tag().equals("EXT-X-DISCONTINUITY"))
-                .dropWhile(line -> !line.equals(uri))
-                .skip(1)
-                .limit(1)
-                .anyMatch(line -> !line.isUri());
+                .takeWhile(line -> !line.isUri())
+                .anyMatch(line -> line.tag().equals("EXT-X-DISCONTINUITY"));
     }
 
     /** Its URI, and then its duration. */
