@@ -14,6 +14,7 @@ The limit is then 85% of what the line sends, and rises ever faster until transf
 | Before, twice | 20% | 90% |
 | Before, with the cap set to the line | 69% | 64% |
 | The first try | 83% | 59%; half must be |
+| As it is now | 79% | 61% |
 
 | In `FullLineTest`'s model, offered | 2 times | 4 times | 8 times |
 |---|--:|--:|--:|
