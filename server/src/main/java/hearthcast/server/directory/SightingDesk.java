@@ -1,5 +1,6 @@
 package hearthcast.server.directory;
 
+import hearthcast.common.io.Crc;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
 import hearthcast.daemon.admin.Access;
@@ -44,6 +45,13 @@ public final class SightingDesk {
         }
     }
 
+    /** A wrong figure would keep a sound group from starting. */
+    private record Stored(List<Report> reports, int checksum) {
+        static Stored of(List<Report> reports) {
+            return new Stored(reports, Crc.of(Json.MAPPER.writeValueAsBytes(reports)));
+        }
+    }
+
     private final Path dataDir;
 
     SightingDesk(Path dataDir) {
@@ -62,14 +70,19 @@ public final class SightingDesk {
     /** One for each lineage, the latest first. */
     List<Report> reports(long group) throws IOException {
         Path file = file(group);
-        try {
-            return Files.exists(file)
-                    ? List.of(Json.MAPPER.readValue(Files.readAllBytes(file), Report[].class))
-                    : List.of();
-        } catch (JacksonException e) {
-            LoggerFactory.getLogger(SightingDesk.class).warn("{} is damaged, and counts for nothing", file);
+        if (!Files.exists(file)) {
             return List.of();
         }
+        try {
+            Stored stored = Json.MAPPER.readValue(Files.readAllBytes(file), Stored.class);
+            if (stored != null && stored.equals(Stored.of(stored.reports))) {
+                return stored.reports;
+            }
+        } catch (JacksonException _) {
+            // As for a wrong checksum.
+        }
+        LoggerFactory.getLogger(SightingDesk.class).warn("{} is damaged, and counts for nothing", file);
+        return List.of();
     }
 
     synchronized void take(long group, Report report) throws IOException {
@@ -79,9 +92,9 @@ public final class SightingDesk {
                     kept.stream().filter(other -> !other.isOfLineage(report)).map(Report::replaced);
             DurableFiles.write(
                     file(group),
-                    Json.MAPPER.writeValueAsBytes(Stream.concat(Stream.of(report), others)
+                    Json.MAPPER.writeValueAsBytes(Stored.of(Stream.concat(Stream.of(report), others)
                             .limit(MOST_LINEAGES)
-                            .toList()));
+                            .toList())));
         }
     }
 

@@ -82,9 +82,8 @@ final class Onlookers implements Outsiders {
 
     /** One thread runs it, often. */
     void attend(Replica replica, SharedAccounts accounts) {
-        if (sightings.isEmpty()) {
-            // A leader was elected by replicas that had asked.
-            sightings = hasLeader() ? Optional.of(List.of()) : ask();
+        if (replica.sighting().isEmpty() || sightings.isEmpty()) {
+            listen();
         }
         if (replica.health().isServing()) {
             spendWord();
@@ -97,17 +96,26 @@ final class Onlookers implements Outsiders {
         }
     }
 
+    /** Until the replica takes part, since the first to answer may have been away when the credit was given. */
+    void listen() {
+        if (hasLeader()) {
+            sightings = Optional.of(List.of()); // It was elected by replicas that had asked.
+            return;
+        }
+        reports(cluster, group, servers(), client)
+                .ifPresent(reports -> sightings = Optional.of(Stream.concat(
+                                sightings.orElse(List.of()).stream(),
+                                reports.stream().map(Report::sighting))
+                        .distinct()
+                        .toList()));
+    }
+
     private boolean hasLeader() {
         List<Server> peers = Replicas.members(cluster.spec(), me).stream()
                 .filter(peer -> !peer.isSameAs(me))
                 .toList();
         return ServerSurvey.of(client, peers, TIMEOUT, LedgerRoutes.HEALTH, Health.class).answers().values().stream()
                 .anyMatch(health -> health.state() == Health.State.LEADER);
-    }
-
-    private Optional<List<Sighting>> ask() {
-        return reports(cluster, group, servers(), client)
-                .map(reports -> reports.stream().map(Report::sighting).toList());
     }
 
     /** Empty if none answers. */
