@@ -21,6 +21,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,8 @@ final class Connection {
     private final SocketEnd end;
     private final ChannelHandlerContext atEnd;
     private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private volatile long aheadBytes;
     private @Nullable SSLEngine engine;
 
     /** On the channel's thread. */
@@ -54,6 +57,7 @@ final class Connection {
         this.end = end;
         caller = channel.remoteAddress();
         HttpDecoderConfig limits = new HttpDecoderConfig()
+                .setStrictLineParsing(false)
                 .setMaxInitialLineLength(MOST_HEAD_BYTES)
                 .setMaxHeaderSize(MOST_HEAD_BYTES)
                 .setMaxChunkSize(MOST_PIECE_BYTES);
@@ -81,20 +85,27 @@ final class Connection {
         return engine == null ? null : engine.getSession();
     }
 
-    Arrival take(Duration patience) throws InterruptedException {
+    /** @param ahead how much of a body may be read before it is taken, so that the two threads need not take turns */
+    Arrival take(Duration patience, long ahead) throws InterruptedException {
+        aheadBytes = ahead;
         if (arrivals.isEmpty()) {
             channel.read();
         }
-        return Objects.requireNonNullElseGet(arrivals.poll(patience.toNanos(), TimeUnit.NANOSECONDS), End::new);
+        Arrival next = Objects.requireNonNullElseGet(arrivals.poll(patience.toNanos(), TimeUnit.NANOSECONDS), End::new);
+        if (next instanceof Piece piece) {
+            queuedBytes.addAndGet(-piece.bytes.length);
+            aheadBytes = piece.isLast ? 0 : ahead;
+        }
+        return next;
     }
 
-    /** Blocks until the kernel has them. */
-    void send(HttpObject... objects) throws IOException, InterruptedException {
+    /** @param waits until the kernel has them, and all before them */
+    void send(boolean waits, HttpObject... objects) throws IOException, InterruptedException {
         for (int at = 0; at < objects.length - 1; at++) {
             var _ = channel.write(objects[at]);
         }
-        ChannelFuture sent = channel.writeAndFlush(objects[objects.length - 1]).await();
-        if (!sent.isSuccess()) {
+        ChannelFuture sent = channel.writeAndFlush(objects[objects.length - 1]);
+        if (waits && !sent.await().isSuccess()) {
             throw new IOException("the caller has gone", sent.cause());
         }
     }
@@ -158,6 +169,15 @@ final class Connection {
     }
 
     private final class Reader extends SimpleChannelInboundHandler<HttpObject> {
+        private boolean isInBody;
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            if (isInBody && queuedBytes.get() < aheadBytes) {
+                context.read();
+            }
+        }
+
         @Override
         protected void channelRead0(ChannelHandlerContext context, HttpObject object) {
             if (object instanceof HttpRequest request) {
@@ -165,6 +185,8 @@ final class Connection {
             } else if (object.decoderResult().isFailure()) {
                 arrivals.add(new End());
             } else if (object instanceof HttpContent piece) {
+                queuedBytes.addAndGet(piece.content().readableBytes());
+                isInBody = !(piece instanceof LastHttpContent);
                 arrivals.add(new Piece(ByteBufUtil.getBytes(piece.content()), piece instanceof LastHttpContent));
             }
         }

@@ -25,6 +25,9 @@ final class Exchange {
     private static final Duration BODY_WITHIN = Duration.ofSeconds(30);
     private static final int SENT_AT_ONCE = 64 << 10;
 
+    /** How far the socket's thread may be ahead in reading a body, or behind in sending one. */
+    private static final int AHEAD_BYTES = 1 << 20;
+
     final Connection connection;
     final HttpRequest head;
     private boolean isRead;
@@ -40,7 +43,8 @@ final class Exchange {
     boolean read(Consumer<byte[]> pieces, long mostBytes) throws IOException, InterruptedException {
         long untilNs = System.nanoTime() + BODY_WITHIN.toNanos();
         for (long left = mostBytes; !isRead && !isBroken; ) {
-            if (!(connection.take(Duration.ofNanos(untilNs - System.nanoTime())) instanceof Piece piece)) {
+            if (!(connection.take(Duration.ofNanos(untilNs - System.nanoTime()), Math.min(left, AHEAD_BYTES))
+                    instanceof Piece piece)) {
                 isBroken = true;
                 throw new IOException("the request's body did not come whole, or in time");
             }
@@ -75,7 +79,7 @@ final class Exchange {
                 throw new IOException("the reply is not of the length that it states");
             }
         }
-        body.send(true);
+        body.send(true, true);
         return keeps;
     }
 
@@ -84,6 +88,7 @@ final class Exchange {
         private final ByteArrayOutputStream held = new ByteArrayOutputStream();
         private @Nullable HttpResponse unsentHead;
         private long bytes;
+        private long awaitedBytes;
 
         Body(HttpResponse response) {
             unsentHead = response;
@@ -98,7 +103,7 @@ final class Exchange {
         public void write(byte[] from, int offset, int length) throws IOException {
             for (int at = 0; at < length; ) {
                 if (held.size() == SENT_AT_ONCE) {
-                    flush();
+                    flush(bytes - awaitedBytes >= AHEAD_BYTES);
                 }
                 int count = Math.min(length - at, SENT_AT_ONCE - held.size());
                 held.write(from, offset + at, count);
@@ -109,19 +114,25 @@ final class Exchange {
 
         @Override
         public void flush() throws IOException {
+            flush(true);
+        }
+
+        private void flush(boolean waits) throws IOException {
             try {
-                send(false);
+                send(false, waits);
             } catch (InterruptedException stopping) {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException();
             }
         }
 
-        void send(boolean isLast) throws IOException, InterruptedException {
+        void send(boolean isLast, boolean waits) throws IOException, InterruptedException {
             var content = Unpooled.wrappedBuffer(held.toByteArray());
             held.reset();
             HttpObject piece = isLast ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content);
-            connection.send(unsentHead == null ? new HttpObject[] {piece} : new HttpObject[] {unsentHead, piece});
+            awaitedBytes = waits ? bytes : awaitedBytes;
+            connection.send(
+                    waits, unsentHead == null ? new HttpObject[] {piece} : new HttpObject[] {unsentHead, piece});
             unsentHead = null;
         }
     }

@@ -185,7 +185,7 @@ public final class Listener implements AutoCloseable {
     private void serve(Connection connection) {
         boolean isWhole = false;
         try {
-            while (connection.take(HEAD_WITHIN) instanceof Connection.Head(HttpRequest head)
+            while (connection.take(HEAD_WITHIN, 0) instanceof Connection.Head(HttpRequest head)
                     && serve(new Exchange(connection, head))) {}
             isWhole = true;
         } catch (IOException | InterruptedException e) {

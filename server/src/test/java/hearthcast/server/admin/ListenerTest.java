@@ -17,8 +17,10 @@ import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.Socket;
 import java.net.URI;
+import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +84,29 @@ class ListenerTest {
                             + "POST / HTTP/1.0\r\nContent-Length: 2\r\n\r\nde");
 
             assertThat(replies).containsSubsequence("200 OK", "\r\n\r\nabc", "413", "200 OK", "\r\n\r\nde");
+        }
+    }
+
+    @Test
+    void aProbeMayEndItsLinesWithoutCarriageReturns() throws IOException {
+        try (Listener listener = echo()) {
+            assertThat(call(listener, "POST / HTTP/1.1\r\nContent-Length: 2\n\nab"))
+                    .startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void aBodyOfManyBuffersComesAndGoesWhole() throws IOException {
+        String body = new Random(1)
+                .ints(3_000_000, 'a', 'z')
+                .mapToObj(Character::toString)
+                .collect(Collectors.joining());
+        try (Listener listener = echo()) {
+            listener.route("POST", "/", Access.ANYONE, body.length(), request -> AdminReply.bytes(request.body()));
+
+            String reply = call(listener, "POST / HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+
+            assertThat(reply.endsWith("\r\n\r\n" + body)).isTrue();
         }
     }
 

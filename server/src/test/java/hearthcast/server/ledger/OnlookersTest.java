@@ -21,7 +21,8 @@ class OnlookersTest {
     @Test
     void aReplicaThatWaitsHearsLaterServersTooButNotOneWhoseFileIsDamaged(@TempDir Path temp) throws Exception {
         try (TestCluster cluster = new TestCluster(temp.resolve("cluster"));
-                TestCluster.Follower origin = cluster.follow(cluster.dir().spec().origins().getFirst());
+                TestCluster.Follower origin =
+                        cluster.follow(cluster.dir().spec().origins().getFirst());
                 AdminClient client = AdminClient.server(cluster.dir())) {
             ClusterDir dir = cluster.dir();
             Server me = dir.spec().ledgers().getFirst();
