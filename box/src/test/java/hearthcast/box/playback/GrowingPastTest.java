@@ -47,6 +47,24 @@ class GrowingPastTest extends LadderStage {
     }
 
     @Test
+    void itIsNotPlayedAgainIfARestartListsItUnderHigherNumbers() throws Exception {
+        Packager packager = new Packager("a", "v");
+        publish(packager, false);
+        packager.play(6);
+
+        for (int restart = 1; restart <= 2; restart++) {
+            int at = 5 + restart;
+            packager.tags = n -> n >= 6 && n <= at ? "#EXT-X-DISCONTINUITY\n" : "";
+            packager.make(1);
+            String own = Files.readString(packager.files.folder.resolve("v.m3u8"));
+            packager.files.write("v.m3u8", own.replace("SEQUENCE:0", "SEQUENCE:" + 12 * restart));
+            pass(SEGMENT_MS);
+        }
+
+        assertThat(outline("v")).isEqualTo("a1 0..5 | a1 6..6 | a1 7..7");
+    }
+
+    @Test
     void aWindowThatSlidesGoesOnSliding() throws Exception {
         Packager packager = new Packager("a", "v").sliding(4);
         publish(packager, false);

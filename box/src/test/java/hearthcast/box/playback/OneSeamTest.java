@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import java.nio.file.Files;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -123,6 +124,38 @@ class OneSeamTest extends LadderStage {
 
         assertThat(outline("v")).isEqualTo("a1 0..5 | b1 6..6");
         assertThat(outline("subs")).isEqualTo("a1 0..4 | b1 5..6");
+    }
+
+    @Test
+    void aStillPictureDoesNotHideAnotherEncodersSound() throws Exception {
+        Packager packager = new Packager("a", "v", "sound");
+        Packager spare = new Packager("b", "v", "sound");
+        packager.contents = (rendition, n) -> rendition.equals("v") ? "still v " + n : null;
+        spare.contents = packager.contents;
+        publish(packager, false);
+        packager.play(6);
+
+        spare.make(10 + 7);
+        publish(spare, false);
+        pass(SEGMENT_MS);
+
+        assertThat(outline("v")).isEqualTo("still 0..5, gap x10 | still 16..16");
+        assertThat(outline("sound")).isEqualTo("a1 0..5, gap x10 | b1 16..16");
+    }
+
+    @Test
+    void soundTellsWhereThereAreNoPictures() throws Exception {
+        Packager packager = new Packager("a", "sound");
+        String top = Files.readString(packager.files.folder.resolve("top.m3u8"));
+        packager.files.write("top.m3u8", top + "#EXT-X-STREAM-INF:BANDWIDTH=1000,AUDIO=\"a\"\nsound.m3u8\n");
+        publish(packager, false);
+        packager.play(4);
+
+        packager.make(2);
+        publish(packager, true);
+        pass(5 * SEGMENT_MS);
+
+        assertThat(outline("sound")).isEqualTo("a1 0..5");
     }
 
     @Test

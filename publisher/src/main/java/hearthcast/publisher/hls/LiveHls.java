@@ -133,12 +133,9 @@ public final class LiveHls implements LiveManifest {
                 .filter(one -> nowMs - openedMs < silenceMs() && one.isAdopted() && hasPictures(one))
                 .toList();
         if (judges.stream().map(LivePlaylist::standing).anyMatch(one -> one.continuesAdopted() && one.hasUntaken())) {
-            return listed.stream()
-                    .filter(one -> !one.standing().continuesAdopted())
-                    .toList();
+            return listed.stream().filter(one -> !one.standing().continuesAdopted()).toList();
         }
-        if (judges.stream()
-                .anyMatch(one -> !seams.hasVerdict() || one.standing().hasUntaken())) {
+        if (judges.stream().anyMatch(one -> !seams.hasVerdict() || one.standing().hasUntaken())) {
             return listed.stream().filter(one -> !judges.contains(one)).toList();
         }
         List<LivePlaylist> fresh =
@@ -200,9 +197,7 @@ public final class LiveHls implements LiveManifest {
         fetched.adopt(theirs);
         Renames local = new Renames();
         local.adopt(theirs);
-        return local.named(
-                        fetched.named(multivariant),
-                        path -> LiveWindow.saysEvent(index.playlists().getOrDefault(path, "")))
+        return local.named(fetched.named(multivariant), path -> LiveWindow.saysEvent(index.playlists().getOrDefault(path, "")))
                 .references()
                 .filter(file -> file.kind() == Kind.PLAYLIST)
                 .map(Reference::path)
@@ -494,7 +489,7 @@ public final class LiveHls implements LiveManifest {
         return listed.stream().anyMatch(one -> one.track().track() == track);
     }
 
-    /** If no variant says that it has any, each may. */
+    /** If no variant says that it has any, each may. Where all are sound, that stands for them. */
     private boolean hasPictures(LivePlaylist playlist) {
         List<Item> shown = multivariant == null
                 ? List.of()
@@ -502,8 +497,9 @@ public final class LiveHls implements LiveManifest {
                         .filter(item ->
                                 item.described() != null && item.described().attribute("RESOLUTION") != null)
                         .toList();
+        boolean isRadio = listed.stream().filter(this::isVariant).allMatch(one -> one.track().isSound());
         return shown.isEmpty()
-                ? isVariant(playlist) && !playlist.track().isSound()
+                ? isVariant(playlist) && (isRadio || !playlist.track().isSound())
                 : shown.stream().anyMatch(item -> item.lists(playlist.path()));
     }
 

@@ -32,6 +32,7 @@ final class LiveNumbers {
 
     private final NavigableMap<Long, Name> numbered = new TreeMap<>();
     private long statedBefore = -1;
+    private int lengthBefore;
 
     /** What was added to that. */
     private long shift;
@@ -57,7 +58,10 @@ final class LiveNumbers {
                 .filter(one -> one.getValue().equals(names.firstEntry().getValue()) && one.getKey() >= names.firstKey())
                 .map(one -> one.getKey() - names.firstKey())
                 .min(Comparator.comparingLong(number -> Math.abs(number - stated - shift)));
-        long first = stated != statedBefore && shift == 0
+        // One that has shrunk is a restarted encoder's, which may have a range again that came later in its last run.
+        boolean hasShrunk = read.segments().size() <= lengthBefore / 2;
+        lengthBefore = read.segments().size();
+        long first = (stated != statedBefore || hasShrunk) && shift == 0
                 ? stated
                 : known.orElse(stated > statedBefore ? stated + shift : stated);
         statedBefore = stated;

@@ -148,7 +148,6 @@ final class LivePlaylist {
     /** Until it has taken a segment after it. */
     private @Nullable Leap leap;
 
-    private Proof proof = Proof.OTHER;
 
     /** Whether players have had all the moments that a new run lists. */
     private boolean hasHadAll;
@@ -180,8 +179,11 @@ final class LivePlaylist {
     /** Whether it comes from another session than the last segment did. */
     private boolean moved;
 
-    /** Where a new session with numbers of its own carries on, or -1. */
+    /** Where a new session or run with numbers of its own carries on, or -1. */
     private long resumeAt = -1;
+
+    /** The first number that was listed when a segment was last taken. */
+    private long runListedFrom;
 
     LivePlaylist(LiveTitle title, Watched file, LiveSeams ladder, IntPredicate isBeside) {
         this.title = title;
@@ -451,7 +453,11 @@ final class LivePlaylist {
                 : isBehind() ? Math.min(behindSinceMs, nowMs) : behindSinceMs;
         hasRestarted |= course == Course.RESTARTED;
         restartSeenMs = course == Course.RESTARTED ? Math.min(restartSeenMs, nowMs) : restartSeenMs;
-        resumeAt = course == Course.RESTARTED && moved && !adopted ? past.findNext(read, NEAR_EDGE) : -1;
+        resumeAt = course == Course.RESTARTED && !adopted && (moved || first > runListedFrom)
+                ? past.findNext(read, moved ? NEAR_EDGE : 0)
+                : -1;
+        // ffmpeg lists its earlier run again under higher numbers, if it appends and numbers by the clock.
+        resumeAt = moved || resumeAt > next ? resumeAt : -1;
         long last = first + listed.size() - 1;
         if (!listed.isEmpty()
                 && course != Course.OLD
@@ -646,18 +652,19 @@ final class LivePlaylist {
 
     /** The window has these now. */
     private void onTaken(Playlist source, List<Taken> taken, long nowMs) {
+            runListedFrom = unabridgedFirst;
         Entry entry = Objects.requireNonNull(window.last());
-        seams.onTaken(new LiveSeams.Edge(
-                next - 1,
-                entry.sequence(),
-                entry.discontinuities(),
-                window.addedDiscontinuities(),
-                first + listed.size() - 1,
-                usualMs(),
-                nowMs));
-        taken.getLast().date = isDated ? window.newestDate() : null;
-        track.expectParts(ended ? null : parts.segment(next));
-        title.madeMs.accumulateAndGet(time.madeMs(listedFrom(next)), Math::max);
+            seams.onTaken(new LiveSeams.Edge(
+                    next - 1,
+                    entry.sequence(),
+                    entry.discontinuities(),
+                    window.addedDiscontinuities(),
+                    first + listed.size() - 1,
+                    usualMs(),
+                    nowMs));
+            taken.getLast().date = isDated ? window.newestDate() : null;
+            track.expectParts(ended ? null : parts.segment(next));
+            title.madeMs.accumulateAndGet(time.madeMs(listedFrom(next)), Math::max);
         BitSet marked = Breaks.in(source);
         taken.forEach(one -> past.add(new LivePast.Had(
                 one.number, one.segment.reference(), one.placed, marked.get((int) (one.number - first)), false)));
@@ -668,7 +675,7 @@ final class LivePlaylist {
         if (!restarted || !adopted) {
             return Math.max(first, restarted ? resumeAt : next);
         }
-        if (course == Course.CONTINUES && proof == Proof.SAME) {
+        if (course == Course.CONTINUES && seams.knowsItsPlace()) {
             return next + seams.lag();
         }
         boolean isAllNew = (leap != null && leap.isWindowLost()) || (first >= past.next() && seams.isSameEncoder());
@@ -711,7 +718,10 @@ final class LivePlaylist {
                 usualMs(),
                 isFresh,
                 first < past.next()
-                        || track.goesOnInTime(ready).map(does -> !does).orElse(isFresh && first == past.next()),
+                        || track.goesOnInTime(ready)
+                                .map(does -> !does)
+                                .orElse(isFresh && first == past.next()),
+                resumeAt >= 0 && !moved,
                 remnant == null ? 0 : 1,
                 hasGoneBack && title.hasFallback ? window.length() : 0);
     }
@@ -862,7 +872,8 @@ final class LivePlaylist {
             next = after;
             past.renumber(after - 1);
         }
-        proof = isOther ? Proof.OTHER : track.isSubtitles() || !past.isTelling() ? Proof.WEAK : Proof.SAME;
+        boolean isOtherSound = after < 0 && track.isSound() && past.next() > first && past.next() <= first + listed.size();
+        Proof proof = isOtherSound ? Proof.OTHER_SOUND : isOther ? Proof.OTHER : track.isSubtitles() || !past.isTelling() ? Proof.WEAK : Proof.SAME;
         seams.onCompared(proof, isOther ? null : startOf(source, after - 1, after - 1, List.of(), null), nowMs);
         return isOther ? Course.RESTARTED : after > first + listed.size() ? Course.OLD : Course.CONTINUES;
     }

@@ -27,7 +27,9 @@ final class LiveSeams {
         SAME,
         /** It has them, but so might any encoder: they are subtitles or gaps, or come again and again. */
         WEAK,
-        OTHER
+        OTHER,
+        /** It is sound, and has other bytes under that number. Equal pictures are then a still, which any encoder makes alike. */
+        OTHER_SOUND
     }
 
     /**
@@ -53,6 +55,7 @@ final class LiveSeams {
      * @param last the newest that is listed
      * @param isFresh whether the listing cannot be the last one's after it has slid
      * @param isBroken whether players need a discontinuity before it, even if it has the other playlists' numbers
+     * @param isRenumbered whether the listing has players' segments before it, so that no number has been skipped
      * @param closing how many numbers the run before has yet to use
      * @param clearance if the numbers have gone back, the length of a window that a fallback may have them in; otherwise 0
      */
@@ -66,6 +69,7 @@ final class LiveSeams {
             int segmentMs,
             boolean isFresh,
             boolean isBroken,
+            boolean isRenumbered,
             int closing,
             int clearance) {}
 
@@ -112,11 +116,18 @@ final class LiveSeams {
     }
 
     synchronized boolean isSameEncoder() {
-        return proofs().anyMatch(proof -> proof == Proof.SAME);
+        return !hasOtherSound() && proofs().anyMatch(proof -> proof == Proof.SAME);
+    }
+
+    /** Sound that has yet to pass the pictures' last seam is only of a later run. */
+    private boolean hasOtherSound() {
+        return lanes.stream()
+                .anyMatch(lane -> lane.proof == Proof.OTHER_SOUND
+                        && lanes.stream().allMatch(other -> other.adoptedSeam <= lane.adoptedSeam));
     }
 
     private boolean isOtherEncoder() {
-        return !isSameEncoder() && proofs().anyMatch(proof -> proof == Proof.OTHER);
+        return hasOtherSound() || (!isSameEncoder() && proofs().anyMatch(proof -> proof != Proof.WEAK));
     }
 
     private Stream<Proof> proofs() {
@@ -295,6 +306,13 @@ final class LiveSeams {
             }
         }
 
+        /** Whether its own bytes show where players' segments end in its listing. */
+        boolean knowsItsPlace() {
+            synchronized (LiveSeams.this) {
+                return proof == Proof.SAME && !(hasPictures && hasOtherSound());
+            }
+        }
+
         boolean isSameEncoder() {
             return LiveSeams.this.isSameEncoder();
         }
@@ -351,11 +369,7 @@ final class LiveSeams {
             Lane leader = leader(start.last, start.segmentMs, nowMs);
             boolean joins = lacksSeam();
             // It has only been away, while the others went on.
-            boolean rejoins = !joins
-                    && leader != null
-                    && !start.isBroken
-                    && leader.edge().ahead() == own.ahead()
-                    && leader.edge().number >= start.number - 1;
+            boolean rejoins = !joins && leader != null && !start.isBroken && leader.edge().ahead() == own.ahead() && leader.edge().number >= start.number - 1;
             List<Lane> near = others().filter(other -> isWithinReach(other, other.edge().sequence - own.sequence))
                     .toList();
             long foremost = near.stream()
@@ -370,7 +384,7 @@ final class LiveSeams {
                 timelessFrom = !joins ? 0 : timelessUntil - (leader.timelessUntil - leader.timelessFrom);
             } else {
                 timelessFrom = Math.max(next, foremost - (start.level - start.number));
-                sequence = nearEncoders(own, start, timelessFrom);
+                sequence = start.isRenumbered ? timelessFrom : nearEncoders(own, start, timelessFrom);
                 timelessUntil = sequence;
             }
             long least = own.discontinuities + (rejoins && !start.isMarked ? 0 : 1);
@@ -454,10 +468,9 @@ final class LiveSeams {
                         boolean hasGoneOn = own == null
                                 || (lacksSeam()
                                         ? !other.lacksSeam()
-                                        : own.last < 0
-                                                ? !isOtherEncoder()
-                                                : (its.number > own.number && its.discontinuities > own.discontinuities)
-                                                        || its.seenMs > own.seenMs + segmentMs * 3L / 2);
+                                        : own.last < 0 ? !isOtherEncoder() : (its.number > own.number
+                                                        && its.discontinuities > own.discontinuities)
+                                                || its.seenMs > own.seenMs + segmentMs * 3L / 2);
                         return hasGoneOn
                                 && its.last >= 0
                                 && lastAlike(its.segmentMs, segmentMs)
