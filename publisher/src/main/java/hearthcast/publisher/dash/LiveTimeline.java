@@ -1,9 +1,9 @@
 package hearthcast.publisher.dash;
 
-import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.dash.LiveEdge.End;
 import hearthcast.publisher.dash.LivePeriod.Series;
 import hearthcast.publisher.dash.SourcePeriod.Mark;
+import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.publisher.read.Ladder;
@@ -199,7 +199,10 @@ final class LiveTimeline {
         sources.clear();
         boolean isAdopted = run == 1 && reachedMs == NO_TIME;
         reachedMs = NO_TIME;
-        edge.restart(mpd.startMs() != Mpd.UNKNOWN ? mpd.startMs() : unstatedStartMs(mpd, isAdopted, isDated ? writtenMs : calendar.millis()));
+        edge.restart(
+                mpd.startMs() != Mpd.UNKNOWN
+                        ? mpd.startMs()
+                        : unstatedStartMs(mpd, isAdopted, isDated ? writtenMs : calendar.millis()));
         onListed(mpd, nowMs);
         isSplicing = !players.periods().isEmpty();
         if (!isSplicing) {
@@ -222,7 +225,8 @@ final class LiveTimeline {
             clearanceMs = leaps ? 0 : clearanceMs(mpd, isAdopted);
             shiftMs += clearanceMs;
             // Where only the clock lists segments, the newest may have ended a segment's time ago.
-            long newestMs = edge.isClocked() && !edge.isOver(mpd, nowMs) ? edge.elapsedMs() - players.segmentMs() : edgeMs;
+            long newestMs =
+                    edge.isClocked() && !edge.isOver(mpd, nowMs) ? edge.elapsedMs() - players.segmentMs() : edgeMs;
             floorMs = leaps && newestMs != Mpd.UNKNOWN
                     ? Math.max(splicedMs, newestMs + shiftMs - players.segmentMs())
                     : splicedMs;
@@ -499,7 +503,9 @@ final class LiveTimeline {
                 Slot slot = series == null || !mayBeIt ? null : newestIn(one, series);
                 if (series != null
                         && (slot != null
-                                ? !isLeftOver(one, slot, series, expectedMs) && isNewest(one, slot, series) && !hasOtherSound(one, period)
+                                ? !isLeftOver(one, slot, series, expectedMs)
+                                        && isNewest(one, slot, series)
+                                        && !hasOtherSound(one, period)
                                 : mayBeIt && lags(read, one, series, expectedMs))) {
                     shiftMs = isLast ? period.startMs - startOf(one, series) : shiftMs;
                     floorMs = Math.max(floorMs, period.startMs);
@@ -534,7 +540,9 @@ final class LiveTimeline {
                     Series series = period.series.get(one.key());
                     Slot slot = series == null ? null : newestIn(one, series);
                     Content content = series == null || slot == null ? null : read(one, slot, series);
-                    return series != null && content != null && !series.cuts.getLast().placed().seemsToBegin(content.bytes());
+                    return series != null
+                            && content != null
+                            && !series.cuts.getLast().placed().seemsToBegin(content.bytes());
                 });
     }
 

@@ -133,9 +133,12 @@ public final class LiveHls implements LiveManifest {
                 .filter(one -> nowMs - openedMs < silenceMs() && one.isAdopted() && hasPictures(one))
                 .toList();
         if (judges.stream().map(LivePlaylist::standing).anyMatch(one -> one.continuesAdopted() && one.hasUntaken())) {
-            return listed.stream().filter(one -> !one.standing().continuesAdopted()).toList();
+            return listed.stream()
+                    .filter(one -> !one.standing().continuesAdopted())
+                    .toList();
         }
-        if (judges.stream().anyMatch(one -> !seams.hasVerdict() || one.standing().hasUntaken())) {
+        if (judges.stream()
+                .anyMatch(one -> !seams.hasVerdict() || one.standing().hasUntaken())) {
             return listed.stream().filter(one -> !judges.contains(one)).toList();
         }
         List<LivePlaylist> fresh =
@@ -197,7 +200,9 @@ public final class LiveHls implements LiveManifest {
         fetched.adopt(theirs);
         Renames local = new Renames();
         local.adopt(theirs);
-        return local.named(fetched.named(multivariant), path -> LiveWindow.saysEvent(index.playlists().getOrDefault(path, "")))
+        return local.named(
+                        fetched.named(multivariant),
+                        path -> LiveWindow.saysEvent(index.playlists().getOrDefault(path, "")))
                 .references()
                 .filter(file -> file.kind() == Kind.PLAYLIST)
                 .map(Reference::path)
@@ -497,7 +502,9 @@ public final class LiveHls implements LiveManifest {
                         .filter(item ->
                                 item.described() != null && item.described().attribute("RESOLUTION") != null)
                         .toList();
-        boolean isRadio = listed.stream().filter(this::isVariant).allMatch(one -> one.track().isSound());
+        boolean isRadio = listed.stream()
+                .filter(this::isVariant)
+                .allMatch(one -> one.track().isSound());
         return shown.isEmpty()
                 ? isVariant(playlist) && (isRadio || !playlist.track().isSound())
                 : shown.stream().anyMatch(item -> item.lists(playlist.path()));

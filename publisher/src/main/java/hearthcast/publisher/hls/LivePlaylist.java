@@ -148,7 +148,6 @@ final class LivePlaylist {
     /** Until it has taken a segment after it. */
     private @Nullable Leap leap;
 
-
     /** Whether players have had all the moments that a new run lists. */
     private boolean hasHadAll;
 
@@ -652,19 +651,19 @@ final class LivePlaylist {
 
     /** The window has these now. */
     private void onTaken(Playlist source, List<Taken> taken, long nowMs) {
-            runListedFrom = unabridgedFirst;
+        runListedFrom = unabridgedFirst;
         Entry entry = Objects.requireNonNull(window.last());
-            seams.onTaken(new LiveSeams.Edge(
-                    next - 1,
-                    entry.sequence(),
-                    entry.discontinuities(),
-                    window.addedDiscontinuities(),
-                    first + listed.size() - 1,
-                    usualMs(),
-                    nowMs));
-            taken.getLast().date = isDated ? window.newestDate() : null;
-            track.expectParts(ended ? null : parts.segment(next));
-            title.madeMs.accumulateAndGet(time.madeMs(listedFrom(next)), Math::max);
+        seams.onTaken(new LiveSeams.Edge(
+                next - 1,
+                entry.sequence(),
+                entry.discontinuities(),
+                window.addedDiscontinuities(),
+                first + listed.size() - 1,
+                usualMs(),
+                nowMs));
+        taken.getLast().date = isDated ? window.newestDate() : null;
+        track.expectParts(ended ? null : parts.segment(next));
+        title.madeMs.accumulateAndGet(time.madeMs(listedFrom(next)), Math::max);
         BitSet marked = Breaks.in(source);
         taken.forEach(one -> past.add(new LivePast.Had(
                 one.number, one.segment.reference(), one.placed, marked.get((int) (one.number - first)), false)));
@@ -718,9 +717,7 @@ final class LivePlaylist {
                 usualMs(),
                 isFresh,
                 first < past.next()
-                        || track.goesOnInTime(ready)
-                                .map(does -> !does)
-                                .orElse(isFresh && first == past.next()),
+                        || track.goesOnInTime(ready).map(does -> !does).orElse(isFresh && first == past.next()),
                 resumeAt >= 0 && !moved,
                 remnant == null ? 0 : 1,
                 hasGoneBack && title.hasFallback ? window.length() : 0);
@@ -872,8 +869,11 @@ final class LivePlaylist {
             next = after;
             past.renumber(after - 1);
         }
-        boolean isOtherSound = after < 0 && track.isSound() && past.next() > first && past.next() <= first + listed.size();
-        Proof proof = isOtherSound ? Proof.OTHER_SOUND : isOther ? Proof.OTHER : track.isSubtitles() || !past.isTelling() ? Proof.WEAK : Proof.SAME;
+        boolean isOtherSound =
+                after < 0 && track.isSound() && past.next() > first && past.next() <= first + listed.size();
+        Proof proof = isOtherSound
+                ? Proof.OTHER_SOUND
+                : isOther ? Proof.OTHER : track.isSubtitles() || !past.isTelling() ? Proof.WEAK : Proof.SAME;
         seams.onCompared(proof, isOther ? null : startOf(source, after - 1, after - 1, List.of(), null), nowMs);
         return isOther ? Course.RESTARTED : after > first + listed.size() ? Course.OLD : Course.CONTINUES;
     }

@@ -369,7 +369,11 @@ final class LiveSeams {
             Lane leader = leader(start.last, start.segmentMs, nowMs);
             boolean joins = lacksSeam();
             // It has only been away, while the others went on.
-            boolean rejoins = !joins && leader != null && !start.isBroken && leader.edge().ahead() == own.ahead() && leader.edge().number >= start.number - 1;
+            boolean rejoins = !joins
+                    && leader != null
+                    && !start.isBroken
+                    && leader.edge().ahead() == own.ahead()
+                    && leader.edge().number >= start.number - 1;
             List<Lane> near = others().filter(other -> isWithinReach(other, other.edge().sequence - own.sequence))
                     .toList();
             long foremost = near.stream()
@@ -468,9 +472,10 @@ final class LiveSeams {
                         boolean hasGoneOn = own == null
                                 || (lacksSeam()
                                         ? !other.lacksSeam()
-                                        : own.last < 0 ? !isOtherEncoder() : (its.number > own.number
-                                                        && its.discontinuities > own.discontinuities)
-                                                || its.seenMs > own.seenMs + segmentMs * 3L / 2);
+                                        : own.last < 0
+                                                ? !isOtherEncoder()
+                                                : (its.number > own.number && its.discontinuities > own.discontinuities)
+                                                        || its.seenMs > own.seenMs + segmentMs * 3L / 2);
                         return hasGoneOn
                                 && its.last >= 0
                                 && lastAlike(its.segmentMs, segmentMs)
