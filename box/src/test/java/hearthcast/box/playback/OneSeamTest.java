@@ -181,28 +181,31 @@ class OneSeamTest extends LadderStage {
         Packager packager = new Packager("a", "v");
         packager.tags = n -> n == 2 ? "#EXT-X-GAP\n" : "";
         publish(packager, false);
-        packager.play(3);
+        packager.play(2);
+        packager.make(1);
+        Files.delete(packager.files.folder.resolve("v-2.ts"));
         pass(4 * SEGMENT_MS);
 
         packager.restart(0);
         packager.make(4);
+        Files.delete(packager.files.folder.resolve("v-2.ts"));
         pass(SEGMENT_MS);
 
-        assertThat(outline("v")).startsWith("a1 0..1, ").endsWith(", a2 3..3").contains(" | a2 0..1, ");
+        assertThat(outline("v")).isEqualTo("a1 0..1, gap x1 | a2 0..1, gap x1, a2 3..3");
     }
 
     @Test
-    void aSpareWhoseWindowBeginsAtTheNextNumberIsNotTakenForTheFirst() throws Exception {
+    void aSuccessorTakesAWindowThatBeginsAtTheNextNumberForAnotherRun() throws Exception {
         Packager packager = new Packager("a", "v").sliding(3);
-        Packager spare = new Packager("b", "v").sliding(3);
         publish(packager, false);
         packager.play(6);
-
-        spare.make(9);
-        publish(spare, false);
+        publish(packager, false);
         pass(SEGMENT_MS);
 
-        assertThat(outline("v")).contains("| b1 ");
+        packager.restart(6);
+        packager.play(1);
+
+        assertThat(outline("v")).endsWith("| a2 6..6");
     }
 
     @ParameterizedTest
