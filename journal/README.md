@@ -83,6 +83,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A way back to the CDN](fallback.md)
 - [What a home says of a channel that it cannot see](cut-off-homes.md)
 - [Who can reach each port](listeners.md)
+- [What the library lists of a hole](holes-in-the-library.md)
 
 ## Publishing
 
@@ -123,6 +124,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Three origins keep a channel](keepers.md)
 - [What a live title must hold](inventory.md)
 - [Servers reserve egress before they send](reserving-egress.md)
+- [The HTTP ports: on Netty, newest handshake first](doors.md)
 
 ## Control and the directory
 
@@ -131,6 +133,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Enrolling, revoking and readmitting millions of homes](enrolment-at-scale.md)
 - [Keys: who holds what, and how they change](keys.md)
 - [How boxes hear of a revocation](revocation.md)
+- [Who may lend](who-may-lend.md)
 - [Commands that are in force, and a restore that does not go back on them](in-force.md)
 - [What the dashboard can know, and how the demo runs its storms](screens.md)
 - [Restores: every command has a stamp, and one merge takes in any copy](restores.md)
@@ -153,6 +156,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Rejoining after a lost disk](replica-rejoin.md)
 - [Recovery: no copy is given up for one that has not heard it](recovery.md)
 - [Copied data folders](copied-folders.md)
+- [A ledger group that has gone back must say so](ledger-sightings.md)
+- [No ledger group speaks for the others](ledger-groups.md)
 - [Forgetting a start by its age](start-ages.md)
 - [Two races in Ratis 3.3.0](ratis-races.md)
 
@@ -207,7 +212,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The open bugs' exact conditions](open-bugs.md)
 - [Verdicts on the bugs that were known at 0.5.0](verdicts.md)
 - [The known lists](known-lists.md)
-- [Leads](leads.md)
+- [Leads](leads.md), and [those in control of 0.7.0](leads/control-of-0.7.0.md)
 - [Sightings that no test shows](sightings.md)
 - [Sightings beside an origin's hung disk (K45, K67, K115)](live-sightings.md)
 - [Where the manual's pages disagreed](pages-that-disagreed.md)

@@ -39,3 +39,17 @@ The change of server and the order were not timed apart. Nor were 2, 4 and 8 tim
 
 **A wrong guess.** I expected that charging retransmissions afterwards would swing, since a reservation may be spent as one burst. The case held without more, so I left it at that.
 A tester then [showed the swing](bugs/steady_loss_passes_cap.md) under heavier loss, at 2.56. Charging an expected share in advance brought that to 1.37.
+
+## Large bodies
+
+The first version read only when the handler asked, and waited for each write. On a loaded machine a tester saw a publish take 35 s, not 19, and a repair 46 s, not 18: the socket's thread and the handler's took turns.
+A connection with a large body now reads and sends up to 1 MB ahead.
+
+Publishing 1 GB, then repairing it to a second origin, on a quiet machine, three alternating runs each:
+
+| | Publish, s | Repair, s | Median of both, s |
+|---|--:|--:|--:|
+| 0.7.0 | 45.4, 12.4, 11.8 | 15.7, 12.8, 14.1 | 27.3 |
+| Netty, 1 MB ahead | 14.0, 17.4, 11.9 | 13.3, 12.9, 12.5 | 25.9 |
+
+The difference is inside the runs' range. CPU time rose by 16%. The first version was not timed on a quiet machine, so what the read-ahead gained alone is unknown.
