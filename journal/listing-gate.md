@@ -35,8 +35,11 @@ It shares no picture with the recording, and its last segment is not dated withi
 Refusing every finished encoder was simpler, but 0.7.0 publishes the next event that way. Refusing all that are older than the recording's end would refuse packages that were made beforehand.
 A threshold, such as half of the pictures, was dropped too: a stub with one published segment and two more is the same bug.
 
+A rerun that completes a recording [hands its time on air on](bugs/spare_replaces_completed_recording.md).
+
 ## What is left
 
+- By reading only: a past that was joined from an earlier programme does not count as time on air, so a spare that stopped within it passes for another event.
 - A finished spare with nothing in common still replaces the recording if its source gives no dates, or its files were copied without theirs.
 - A recording still gives way to an encoder that goes on making segments, or to other manifest names, as the manual says.
 - If control has not heard of an end, and its only keeper is away, a publisher that saw its own encoder run can still leap over it.

@@ -81,17 +81,44 @@ class KeptRecordingTest extends ChannelStage {
         air(10);
         encoder.end(HIGH, LOW);
         pass(10_000);
-        spare.segment(0, HIGH, LOW);
-        spare.end(HIGH, LOW);
-        for (String file : List.of("900-0.m4s", "300-0.m4s")) {
-            Files.setLastModifiedTime(spare.folder.resolve(file), FileTime.from(START.plusSeconds(stoppedS)));
-        }
+        stopTheSpareAt(stoppedS);
 
         publisher(spare, false);
 
         assertThat(catchThrowableOfType(BadInput.class, () -> pass(20_000)) != null)
                 .isEqualTo(stays);
         assertThat(contents()).isEqualTo(stays ? made("a", 0, 10) : made("b", 0, 1));
+    }
+
+    /** Each rerun lists a new programme, which control dates from then. */
+    @ParameterizedTest
+    @CsvSource({"1,5,true", "2,5,true", "1,-5,false", "1,600,false"})
+    void evenIfRerunsHaveCompletedItSince(int reruns, int stoppedS, boolean stays) throws Exception {
+        cluster.onAirSinceMs = START.toEpochMilli();
+        publisher(encoder, false);
+        for (int segment = 0; segment < 8; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+            for (int late = 1; late <= reruns; late++) {
+                Files.deleteIfExists(encoder.folder.resolve("900-" + 2 * late + ".m4s"));
+            }
+            pass(SEGMENT_MS);
+        }
+        encoder.end(HIGH, LOW);
+        pass(20_000);
+        for (int late = 1; late <= reruns; late++) {
+            encoder.write("900-" + 2 * late + ".m4s", "a 900 " + 2 * late);
+            publisher(encoder, false);
+            pass(60_000);
+            assertThat(cluster.current("tv").id()).isEqualTo(late);
+            cluster.onAirSinceMs = index().writtenMs();
+        }
+        stopTheSpareAt(stoppedS);
+
+        publisher(spare, false);
+
+        BadInput refusal = catchThrowableOfType(BadInput.class, () -> pass(20_000));
+        assertThat(contents()).isEqualTo(stays ? made("a", 0, 8) : made("b", 0, 1));
+        assertThat(refusal != null).isEqualTo(stays);
     }
 
     @ParameterizedTest
@@ -480,6 +507,14 @@ class KeptRecordingTest extends ChannelStage {
         assertThat(states).containsEntry(running.getFirst(), State.ENDED);
         running.clear();
         return early;
+    }
+
+    private void stopTheSpareAt(int stoppedS) throws IOException {
+        spare.segment(0, HIGH, LOW);
+        spare.end(HIGH, LOW);
+        for (String file : List.of("900-0.m4s", "300-0.m4s")) {
+            Files.setLastModifiedTime(spare.folder.resolve(file), FileTime.from(START.plusSeconds(stoppedS)));
+        }
     }
 
     private void hideAllBut(Set<Long> oldDisk, boolean controlKnowsTheEnd) {

@@ -35,6 +35,9 @@ final class LiveStart {
     /** An encoder with a dead rung is taken for finished only once that has been silent for a while. */
     private static final long END_SHOWS_MS = 60_000;
 
+    /** When the event of a replaced recording went on air. Control dates the replacement from its own listing, and forgets the old one. */
+    private static final String ON_AIR_NOTE = "on air since";
+
     /** @param isClaimed whether its publisher has been shut out, and had written nothing but {@code newest} */
     private record Running(Title title, TitleIndex index, Map<Integer, Long> newest, boolean isClaimed) {}
 
@@ -157,11 +160,14 @@ final class LiveStart {
     private boolean ranBeside(Recording last) throws IOException {
         if (ranBeside == null) {
             long stoppedMs = stream.source().lastWrittenMs();
-            ranBeside = last.hasEnded()
-                    && stoppedMs <= last.index().writtenMs()
-                    && stoppedMs >= destination.catalogue().onAirSinceMs(name);
+            ranBeside = last.hasEnded() && stoppedMs <= last.index().writtenMs() && stoppedMs >= onAirSinceMs(last);
         }
         return ranBeside;
+    }
+
+    private long onAirSinceMs(Recording last) throws IOException {
+        String noted = last.index().notes().get(ON_AIR_NOTE);
+        return noted != null ? Long.parseLong(noted) : destination.catalogue().onAirSinceMs(name);
     }
 
     private Restoration restore(Recording last, long nowMs) throws IOException {
@@ -195,6 +201,7 @@ final class LiveStart {
         Recording old = Objects.requireNonNull(lacking);
         try {
             if (!stream.hasEdition() && stream.prepare(nowMs) && stream.source().hasEnded()) {
+                stream.live().notes.put(ON_AIR_NOTE, Long.toString(onAirSinceMs(old)));
                 stream.begin(destination, name, nowMs);
             }
             boolean goesOn = !stream.source().hasEnded()
