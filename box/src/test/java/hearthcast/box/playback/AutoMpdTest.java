@@ -1,10 +1,13 @@
 package hearthcast.box.playback;
 
+import static hearthcast.server.control.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.index.Browser;
 import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TitleIndex.Rung;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.channel.LiveStream;
@@ -12,7 +15,9 @@ import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -76,6 +81,26 @@ class AutoMpdTest {
     void norDoesALadderThatCannotBeMixed() throws Exception {
         goOnAir("-bf:v:0 2");
         assertThat(mpd(PAGE)).contains("<Representation").doesNotContain("auto");
+    }
+
+    @Test
+    void aStreamStaysInItsPeriodThoughThePublisherKeepsNoNoteOfIt() throws Exception {
+        goOnAir("");
+        var last = cluster.stored.floorEntry(SegmentKey.of(0, TrackLayout.INDEX_TRACK, Integer.MAX_VALUE));
+        TitleIndex fit = TitleIndex.fromBytes(last.getValue());
+        cluster.stored.put(
+                last.getKey(), new TitleIndex(fit.entry(), fit.playlists(), fit.files(), fit.rungs()).toBytes());
+        List<String> before = values(mpd(PAGE), "<Representation [^>]*id");
+
+        Map<String, String> playlists = new HashMap<>(fit.playlists());
+        playlists.replaceAll((_, text) -> text.replace("\"60000\"", "\"61000\""));
+        List<Rung> unfit = fit.rungs().stream()
+                .map(rung -> new Rung(rung.track(), rung.kbps(), rung.hasLower(), false))
+                .toList();
+        cluster.stored.put(last.getKey() + 1, new TitleIndex(fit.entry(), playlists, fit.files(), unfit).toBytes());
+
+        eventually("the next index is shown", () -> mpd(PAGE).contains("\"61000\""));
+        assertThat(values(mpd(PAGE), "<Representation [^>]*id")).isEqualTo(before).contains("0-auto");
     }
 
     private void goOnAir(String options) throws Exception {

@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,9 @@ import hearthcast.client.admin.Metrics;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.index.FallbackUrl;
 import hearthcast.core.viewer.Refusal;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Where a gateway sends players, what it writes into manifests, and what it counts. */
 class FallbackTest {
+    private static final String KEEP_ALIVE = "Connection: keep-alive\r\n";
     private static final String MASTER = """
             #EXTM3U
             #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="sound",NAME="en",URI="en.m3u8"
@@ -158,18 +163,36 @@ class FallbackTest {
         String map = "i.mp4?token=a&hearthcast-edition=" + id + "\"\n";
 
         cluster.fallbacks.put(id, FallbackUrl.parse("http://10.0.0.1/f/"));
-        assertThat(cluster.get(playlist, "User-Agent", "Mozilla/5.0").body())
-                .asString()
+        String own = "Host: 127.0.0.1:" + cluster.port() + "\r\n";
+        String direct = own + KEEP_ALIVE;
+        assertThat(askAsScript(playlist, direct))
                 .contains("URI=\"" + cluster.url("film/v%201/") + map, "\n0.ts?token=a");
-        assertThat(cluster.get(playlist, "User-Agent", "Mozilla/5.0", "X-Forwarded-Host", "tv.example")
-                        .body())
-                .asString()
-                .contains("URI=\"" + map);
+        assertThat(List.of(
+                        "Host: localhost\r\n" + KEEP_ALIVE,
+                        "Host: tv.home:" + (cluster.port() - 1) + "\r\n" + KEEP_ALIVE,
+                        own,
+                        own + "Connection: close\r\n",
+                        direct + "X-Forwarded-Host: tv.example\r\n",
+                        direct + "x-forwarded-for: 10.0.0.2\r\n",
+                        direct + "X-Forwarded-Proto: https\r\n",
+                        direct + "X-Real-IP: 10.0.0.2\r\n",
+                        direct + "Forwarded: for=10.0.0.2\r\n",
+                        direct + "Via: 1.1 proxy\r\n"))
+                .allSatisfy(proxied ->
+                        assertThat(askAsScript(playlist, proxied)).as(proxied).contains("URI=\"" + map));
 
         cluster.fallbacks.put(id, FallbackUrl.parse("https://cdn.example/f/"));
-        assertThat(cluster.get(playlist, "User-Agent", "Mozilla/5.0").body())
-                .asString()
-                .contains("URI=\"" + map);
+        assertThat(askAsScript(playlist, direct)).contains("URI=\"" + map);
+    }
+
+    /** The JDK's client lets nobody set {@code Host} or {@code Connection}. */
+    private String askAsScript(String path, String headers) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port())) {
+            String head = "GET /" + path + " HTTP/1.1\r\nUser-Agent: Mozilla/5.0\r\n" + headers + "\r\n";
+            socket.getOutputStream().write(head.getBytes(UTF_8));
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
     }
 
     @Test

@@ -15,6 +15,7 @@ import hearthcast.client.index.TrackParts.Stated;
 import hearthcast.common.io.Crc;
 import hearthcast.core.catalog.PartHeader.Role;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Track;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +119,16 @@ class LowLatencyHlsTest extends PartedStage {
         assertThat(home.text("tv/900.m3u8?_HLS_msn=19")).contains("900-19.m4s").doesNotContain("part-2-1-");
 
         assertThat(home.text("tv/hearthcast-part-2-1-1.m4s")).isEqualTo("900 ");
+    }
+
+    @Test
+    void soAreTheLastOnesOfAChannelThatHasLongStoodStill() throws Exception {
+        home.stillFor = _ -> Duration.ofSeconds(50);
+        home.hangs = key -> SegmentKey.track(key) == Track.partsOf(TOP_TRACK);
+        home.restartGateway();
+
+        assertThat(home.text("tv/hearthcast-part-2-2-1.m4s")).isEqualTo("900 ");
+        assertThat(home.text("tv/900-1.m4s")).isEqualTo("a 900 1");
     }
 
     @Test
