@@ -6,8 +6,8 @@
 
 **Cause.** The gateway remembered by edition which tracks had had a choice, and a successor's first index has compared no segments.
 
-**Fix.** The index says so, in a note that publishers pass on (`MixedTracks`). That also holds through a box's restart. The gateway's memory is gone.
+**Fix.** The index says so, in a note that publishers pass on (`MixedTracks`). That also holds through a box's restart.
 
-**Cost.** A few bytes in each index. Under a publisher of 0.7.0, a ladder that stops being fit to mix loses the representation.
+**Cost.** A few bytes in each index. A publisher of 0.7.0 writes no note, so the gateway [remembers too](old_publisher_loses_auto_representation.md).
 
 **Test.** A story in `box/src/test/broadcasts/holding.txt`, under "A listed URL is answered".

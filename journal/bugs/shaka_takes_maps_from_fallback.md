@@ -6,9 +6,9 @@
 
 **Cause.** Shaka Player 5.3.8 resolves a map's URI against both pathways. `InitSegmentReference.equal` then sorts that list in place, so whichever URL comes first in the alphabet is asked. `http:` comes before `https:`, so it takes a fallback on plain HTTP, or a gateway behind a proxy with TLS.
 
-**Fix.** Where the fallback's URL would come first, a script's playlist gives each map the gateway's whole URL, by the request's `Host` and `X-Forwarded-Proto`. By its source, Shaka Player reads a rung's playlist again at each change, so one whose box has died needs none of the gateway's maps. A `data:` URI would be shut out by a page's security policy, and a name that the CDN lacks would still be asked for there.
+**Fix.** Where the fallback's URL would come first, a script's playlist gives each map the gateway's whole URL, by the request's `Host`. By its source, Shaka Player reads a rung's playlist again at each change, so one whose box has died needs none of the gateway's maps. A `data:` URI would be shut out by a page's security policy, and a name that the CDN lacks would still be asked for there.
 
-**Cost.** A proxy that speaks HTTP/1.1 and replaces `Host` has to send `X-Forwarded-Host`, if the fallback is on plain HTTP. Behind one that does, or that speaks HTTP/1.0, maps stay relative and the fault remains.
+**Cost.** Behind a proxy maps stay relative, and the fault remains. Trusting proxies' headers [broke playback](proxy_loses_maps.md).
 
 **Test.** `FallbackTest.aScriptThatSortsAMapsUrlsFindsOnlyTheGatewaysUnlessThatComesFirstAnyway`.
 

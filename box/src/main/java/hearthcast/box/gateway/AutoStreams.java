@@ -69,8 +69,9 @@ final class AutoStreams {
                 || !request.isOfferedAuto()) {
             return found;
         }
-        Set<Integer> offered =
-                MixedTracks.of(title, last.index().rungs(), last.index().notes());
+        Set<Integer> offered = titles.open(title)
+                .mixture()
+                .offer(MixedTracks.of(title, last.index().rungs(), last.index().notes()));
         return offered.isEmpty() ? found : new Found.Text(document.edited(() -> new AutoMpd(offered::contains)), query);
     }
 

@@ -4,11 +4,13 @@ import hearthcast.client.index.Piece;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,14 @@ final class Mixture {
     private final SequencedMap<Seat, Decoder> decoders = new LinkedHashMap<>();
 
     private final SequencedSet<Place> unmixed = new LinkedHashSet<>();
+
+    private final Set<Integer> offered = new HashSet<>();
+
+    /** These tracks, and those that an MPD has offered before, of which a publisher of 0.7.0 keeps no note. */
+    synchronized Set<Integer> offer(Set<Integer> tracks) {
+        offered.addAll(tracks);
+        return Set.copyOf(offered);
+    }
 
     /** An initialisation on its way to a player. One that breaks off may or may not have reached the decoder. */
     final class Gift implements AutoCloseable {

@@ -62,6 +62,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private final Channel channel;
     private final String address;
+    private final int ownPort;
     private final Responder responder;
     private final ExecutorService worker =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
@@ -77,6 +78,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
     PlayerConnection(Channel channel, Responder responder) {
         this.channel = channel;
         address = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "";
+        ownPort = channel.localAddress() instanceof InetSocketAddress local ? local.getPort() : 0;
         this.responder = responder;
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEAD_BYTES)
@@ -153,7 +155,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
                 current.headers().set("Connection", "close").set("Retry-After", 1);
                 current.text(HttpResponseStatus.SERVICE_UNAVAILABLE, "too many requests wait on this connection");
             } else {
-                responder.respond(Request.of(head, address, sinceNs), current);
+                responder.respond(Request.of(head, address, ownPort, sinceNs), current);
             }
         } catch (IOException | InterruptedException _) {
             drop();

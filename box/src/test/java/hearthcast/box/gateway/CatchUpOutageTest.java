@@ -163,7 +163,7 @@ class CatchUpOutageTest {
 
     private Found find(String path) throws Unavailable, InterruptedException {
         var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/live/" + path);
-        return titles.find(title, Request.of(head, address, System.nanoTime()));
+        return titles.find(title, Request.of(head, address, 0, System.nanoTime()));
     }
 
     private static void encode(Path playlist, int count) throws IOException {

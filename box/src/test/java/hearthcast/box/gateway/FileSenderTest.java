@@ -41,7 +41,7 @@ class FileSenderTest {
                 new Playback(0, Nonce.NONE, null, new Segments(null), _ -> {}), "video/mp2t", List.of(piece), false);
         var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/show/a.ts");
 
-        var request = new Request(head, "", Target.parse(head.uri()), Player.of(head.headers()), new Patience());
+        var request = new Request(head, "", 0, Target.parse(head.uri()), Player.of(head.headers()), new Patience());
         new FileSender(file, request, reply, memory, (_, _) -> {}, new Played()).send();
 
         rival.get();

@@ -54,7 +54,7 @@ class HomeNetworkTest {
     void onlyTheHomeAndListedNetworksMayPlay(String caller, boolean mayPlay) {
         var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/film/0.ts");
 
-        String refusal = admission.check(Request.of(head, caller, System.nanoTime()), new DefaultHttpHeaders());
+        String refusal = admission.check(Request.of(head, caller, 0, System.nanoTime()), new DefaultHttpHeaders());
 
         assertThat(refusal == null).isEqualTo(mayPlay);
     }

@@ -128,7 +128,7 @@ class ReloadersTest {
 
     private static Request from(String address) {
         var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/live/live.m3u8");
-        return Request.of(head, address, System.nanoTime());
+        return Request.of(head, address, 0, System.nanoTime());
     }
 
     private static Title programme(long id) {

@@ -100,7 +100,9 @@ class AutoMpdTest {
         cluster.stored.put(last.getKey() + 1, new TitleIndex(fit.entry(), playlists, fit.files(), unfit).toBytes());
 
         eventually("the next index is shown", () -> mpd(PAGE).contains("\"61000\""));
-        assertThat(values(mpd(PAGE), "<Representation [^>]*id")).isEqualTo(before).contains("0-auto");
+        assertThat(values(mpd(PAGE), "<Representation [^>]*id"))
+                .isEqualTo(before)
+                .contains("0-auto");
     }
 
     private void goOnAir(String options) throws Exception {
