@@ -22,7 +22,7 @@ It replaced the three mechanisms and a branch of `LiveWindow`, but it is about 4
 ## The rules
 
 - **The seam's number and count** are one above those of the foremost playlist. Those behind get gaps, with the length and discontinuities of the others' segments.
-- **Numbers are shared only where they mean the same:** segments of about one length, and listings that end within two numbers. Counts are shared in any case.
+- **Numbers are shared only where they mean the same:** segments of about one length, and listings that end within two numbers. Counts are shared in any case. Sound that has [drawn ahead](bugs/drifting_numbers_part_sound_from_pictures.md) of running pictures keeps its own.
 - **Pictures say whether it is the same encoder.** Subtitles, gaps and a slate that recurs follow them. Sound with equal bytes keeps its exact place, and passes the seam all the same. Behind an ad, the content before it is compared.
 - **A playlist that returns with the others' numbers** gets no discontinuity, unless its timestamps have jumped. The others may have published that number already, and could no longer mark it.
 - **A playlist is an event's until it is seen to slide,** and for good once it has said `EVENT`. `LiveWindow.room` is the one place where segments are dropped, but for a window that origins have lost.
@@ -57,6 +57,7 @@ The first four were not measured apart. Of the 32 left, 11 broke rules of the li
 
 ## What is left
 
+- Sound that is cut longer than its pictures falls behind in numbers, and by reading gets gaps for that at a restart. So does a rung whose key frames are further apart than another's.
 - A lone playlist that becomes a ladder, or the reverse, loses its past.
 - Rungs get different numbers if their windows differ and all miss more than 32 segments, or if only a later one has parts of an unfinished segment.
 - A restart of one rendition from its first number is marked by the others a segment late, if they are ahead of it.

@@ -60,6 +60,45 @@ class OneSeamTest extends LadderStage {
     }
 
     @ParameterizedTest
+    @CsvSource({"v sound, true", "sound v, true", "v sound, false", "sound v, false"})
+    void soundThatIsCutShorterLeavesNoGapsInThePicturesAtARestart(String order, boolean isEvent) throws Exception {
+        Packager packager = new Packager("a", order.split(" "));
+        publish(isEvent ? packager : packager.sliding(20), false);
+        playWithShorterSound(packager);
+
+        packager.restart(0);
+        packager.play(3);
+
+        assertThat(outline("v")).isEqualTo("a1 0..9 | a2 0..2");
+        assertThat(outline("sound")).isEqualTo("a1 0..14 | a2 0..2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"v sound", "sound v"})
+    void norDoesItRepeatThemAtATakeover(String order) throws Exception {
+        Packager packager = new Packager("a", order.split(" "));
+        Packager spare = new Packager("b", order.split(" "));
+        publish(packager, false);
+        playWithShorterSound(packager);
+
+        spare.make(11);
+        spare.make(5, "sound");
+        publish(spare, false);
+        pass(SEGMENT_MS);
+
+        assertThat(outline("v")).isEqualTo("a1 0..9 | b1 10..10");
+        assertThat(outline("sound")).isEqualTo("a1 0..14 | b1 15..15");
+    }
+
+    /** Ten segments of pictures, and fifteen of sound. */
+    private static void playWithShorterSound(Packager packager) throws IOException {
+        for (int n = 0; n < 5; n++) {
+            packager.make(1, "sound");
+            packager.play(2);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"v subs", "subs v"})
     void emptySubtitlesDoNotPassForTheFirstEncoders(String order) throws Exception {
         Packager packager = new Packager("a", order.split(" "));

@@ -97,7 +97,7 @@ final class LivePlaylist {
     /** A new session lists the last segment that was taken among so many of its newest, if at all. */
     private static final int NEAR_EDGE = 4;
 
-    /** Before a playlist's path, the note of its run's first number, its last seam, and the length of a window that slides. */
+    /** Before a playlist's path, the note of {@link LiveSeams.Lane#note}, and then the length of a window that slides. */
     private static final String RUN_NOTE = "run ";
 
     private final LiveTitle title;
@@ -287,8 +287,9 @@ final class LivePlaylist {
 
     /** Starts from the text that another publisher gave players. */
     void adopt(String published, Adoption from) {
-        long[] run = fields(from.index().notes().getOrDefault(RUN_NOTE + path(), "-1 0 0"));
-        List<Entry> entries = window.adopt(published, run[2], from);
+        // Without a note, the sound's lead in numbers is no proof of missed time.
+        long[] run = fields(from.index().notes().getOrDefault(RUN_NOTE + path(), "-1 0 1 0"));
+        List<Entry> entries = window.adopt(published, run[3], from);
         entries.forEach(one -> past.add(new LivePast.Had(
                 one.sourceSequence(), one.segment().reference(), one.uri().placed(), one.discontinuous(), true)));
         leap = past.next() < 0 ? null : from.leap();
@@ -317,7 +318,8 @@ final class LivePlaylist {
             seams.adopt(
                     new LiveSeams.Edge(past.next() - 1, last.sequence(), last.discontinuities(), 0, -1, usualMs, 0),
                     run[0],
-                    run[1] == 0 || leap == null ? run[1] : run[1] + leap.breaks());
+                    run[1] == 0 || leap == null ? run[1] : run[1] + leap.breaks(),
+ run[2] != 0);
         }
         adopted = edgeNote != null || newest != null;
         standing = standing(0);

@@ -165,6 +165,12 @@ final class LiveSeams {
         /** The count of discontinuities at the last seam that it had passed under another publisher. */
         private long adoptedSeam;
 
+        /**
+         * Whether its newest pictures have come with sound or subtitles of far higher numbers, as when those are cut a little shorter.
+         * Their lead is then no time that it has missed.
+         */
+        private boolean trails;
+
         private Lane(LiveWindow window) {
             this.window = window;
         }
@@ -182,21 +188,22 @@ final class LiveSeams {
             }
         }
 
-        /** What a successor needs for {@link #adopt}: where its run began, and the last seam that it has passed. */
+        /** What a successor needs for {@link #adopt}: where its run began, the last seam that it has passed, and whether it trails. */
         String note() {
             synchronized (LiveSeams.this) {
                 long passed = Math.max(adoptedSeam, seam.discontinuities);
-                return runFrom + " " + (edge == null ? 0 : Math.min(passed, edge.discontinuities));
+                return runFrom + " " + (edge == null ? 0 : Math.min(passed, edge.discontinuities)) + (trails ? " 1" : " 0");
             }
         }
 
-        void adopt(Edge newest, long itsRunFrom, long itsSeam) {
+        void adopt(Edge newest, long itsRunFrom, long itsSeam, boolean itTrails) {
             synchronized (LiveSeams.this) {
                 edge = newest;
                 runFrom = itsRunFrom;
                 level = itsRunFrom;
                 adoptedUntil = newest.sequence + 1;
                 adoptedSeam = itsSeam;
+                trails = itTrails;
             }
         }
 
@@ -277,6 +284,12 @@ final class LiveSeams {
         void onTaken(Edge newest) {
             synchronized (LiveSeams.this) {
                 edge = newest;
+                if (hasPictures && newest.number == newest.last) {
+                    trails = others().filter(other -> !other.hasPictures)
+                            .map(Lane::edge)
+                            .anyMatch(other -> (trails || other.discontinuities == newest.discontinuities)
+                                    && other.sequence - newest.sequence > APART);
+                }
             }
         }
 
@@ -491,6 +504,7 @@ final class LiveSeams {
         private boolean canFollow(Lane leader, Start start, long next) {
             long sequence = start.number + leader.edge().ahead();
             return sequence >= next
+                    && !isNumberedLowerThan(leader, sequence - next)
                     && (!window.keepsAll()
                             || leader.edge().ahead() == edge().ahead()
                             || Math.min(sequence, leader.timelessFrom) - next <= APART
@@ -500,7 +514,12 @@ final class LiveSeams {
         /** Whether the other is so many ahead since it has had more of the programme, and not since it is numbered otherwise. */
         private boolean isWithinReach(Lane other, long lead) {
             return lastAlike(edge().segmentMs, other.edge().segmentMs)
+                    && !isNumberedLowerThan(other, lead)
                     && (window.keepsAll() ? lead <= APART || beganWith(other) : lead <= MOST_FILLED);
+        }
+
+        private boolean isNumberedLowerThan(Lane other, long lead) {
+            return trails && !other.hasPictures && lead > APART;
         }
 
         private boolean beganWith(Lane other) {
