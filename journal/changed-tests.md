@@ -385,3 +385,6 @@ A third model read these, and ran nothing.
 
 Since then `LeasedCapTest` runs its first test with and without seats, and the fourth group of `SmallSharesTest` is expected to fail too.
 The two cases were adapted since the originals count gaps, which an unread past no longer has.
+
+`OperationsTest` waited for a revoked box's datagrams to be refused. A box that hears of its revocation now falls silent, so that became a race, and failed once in CI.
+The test now sends a greeting with the box's key itself. It must be answered before `revoke`, and by no scheduler afterwards, and the counter must still rise.

@@ -1,5 +1,14 @@
 package hearthcast.app.cli;
 
+import java.net.SocketTimeoutException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import hearthcast.protocol.message.HelloEncoder;
+import hearthcast.protocol.wire.Sizes;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.wire.Outbound;
+import hearthcast.protocol.auth.Credentials;
+import hearthcast.common.io.Json;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,7 +107,7 @@ class OperationsTest {
                 audience.during("peer upload off");
                 switchPeerUploadOff(audience);
                 audience.during("revocation");
-                revoke(boxes.getFirst().info().id());
+                revoke(boxes.getFirst().info().id(), temp.resolve("box-0"));
             }
             assertThat(audience.failures).isEmpty();
             assertThat(audience.fromPeers.sum()).isGreaterThan(audience.fromCentral.sum());
@@ -169,13 +178,37 @@ class OperationsTest {
         run("set", "--peer-upload", "on");
     }
 
-    private void revoke(long box) throws Exception {
+    /** A box that hears of its revocation falls silent, so its key is also used as a thief would use it. */
+    private void revoke(long box, Path data) throws Exception {
         List<Server> schedulers = cluster.spec().regions().getFirst().schedulers();
+        Credentials stolen = Json.MAPPER.treeToValue(
+                Json.MAPPER.readTree(data.resolve("identity.json").toFile()).get("credentials"), Credentials.class);
+        eventually("its key is welcome", () -> isWelcome(stolen, schedulers.getFirst()));
         assertThat(sum(schedulers, "scheduler_datagrams_refused")).isZero();
         run("revoke", "--box", Long.toString(box));
 
+        for (Server scheduler : schedulers) {
+            assertThat(isWelcome(stolen, scheduler)).isFalse();
+        }
         eventually("its datagrams are refused", () -> sum(schedulers, "scheduler_datagrams_refused") > 0);
         assertThat(run("explain", "--box", Long.toString(box))).contains("It is revoked");
+    }
+
+    private static boolean isWelcome(Credentials home, Server scheduler) throws IOException {
+        Outbound outbound = new Outbound();
+        HelloEncoder hello = outbound.begin(new HelloEncoder());
+        byte[] bytes =
+                new byte[outbound.seal(hello, home.id(), home.epoch(), new Mac().use(home.key()), Sizes.HELLO_BYTES)];
+        outbound.datagram().getBytes(0, bytes);
+        try (DatagramSocket socket = new DatagramSocket()) {
+            socket.connect(Addresses.toSocket(scheduler.shardAddress(0)));
+            socket.setSoTimeout(1_000);
+            socket.send(new DatagramPacket(bytes, bytes.length));
+            socket.receive(new DatagramPacket(bytes, bytes.length));
+            return true;
+        } catch (SocketTimeoutException _) {
+            return false;
+        }
     }
 
     private void publish() throws IOException {
