@@ -120,6 +120,47 @@ All at fa971b6c, with ffmpeg 5.1, on a machine at four to twelve times its capac
 
 **Not tried:** faults of origins or control, pages, low-latency parts, subtitles, single files, live fetched sources, real players, and servers of 0.7.0.
 
+## The gateway's fixes
+
+The load was 120 to 800. The scripts and logs that it names are in the shared folder, under `leads-0.8.0`.
+
+1. **Channels that have stood still or been replaced for 50 s refuse their last parts, and whole segments, with 503 after 7 to 9 s.** Perhaps a step back.
+   With three lenders and three such channels asked for at once (three_still_channels.py), new homes refused 15 of 36 requests in two runs, and homes of 0.7.0 none of 24.
+   Without lenders all came, in up to 8 s. A running channel answered within 1 s. soak-a.log has 20 parts refused on one channel, among many other requests.
+   One channel alone held in 2 of 2 (one_still_channel_holds.py), so the trigger is not isolated.
+   By reading: `EditionParts.covers` counts parts and not time, so `PartFinder.find` and `assemble` ask for parts that origins have forgotten. `await` retries
+   whatever may be overload until its patience ends, and never tries the segment. That code is in 0.7.0 too, so the difference may lie in the core.
+2. **After a spare took over low-latency DASH, one new home gave 503 for every later segment of both published rungs,** for 14 s until the run ended. The home of 0.7.0 played. Once in 9 takeovers (soak-c.log, dspare). Perhaps `assemble` again.
+3. **NO_SCHEDULER for older segments, with both schedulers running** (soak-e.log). The script's burst may have met the limit on grants.
+4. **A plain restart of the publisher loses the growing segment's parts** after 40 s (503). The journal says so, but docs/low-latency.md promises two minutes, and neither the README nor limits.md was seen to except it.
+5. **A takeover on the same encoder drops a growing DASH segment's connection,** for a standby and for plain `--live`, in both releases (4 takeovers). P-LIVE-20 allows that if the file differs.
+6. After a takeover by a standby of 0.7.0, a gateway that had read no index gives 503 for all older parts, since the records are dropped.
+7. By reading: the hinted part gives a segment's whole rest, and the playlist then lists that in shares (`-0of2`). A player that used the hint may get media twice. No real player was tried.
+8. By reading: `Contents.brink` takes a hole that is still owed for an abandoned segment, and gives 204.
+9. By reading: `LiveOrder.entries` takes an absolute URI for an unread segment, so while there are promises it may list keys that never come.
+
+Not run: `liveOrder` on real processes, a shortage under the cap, browsers, paged playlists.
+
+### The excuses, as second reader
+
+| Excuse | Verdict |
+|---|---|
+| Past lost at a leap | Sound for HLS. Too wide for MPDs: any new edition counts, once a story has two starts. |
+| New programme after an origin failed | Too wide: `haveFailed` covers the rest of the story. It should need the past to be out of reach then. |
+| Hung rendition's 404 | Too wide: `mayHaveLeftLadder` has no time bound, and takes a short lag or restart. publishing.md gives a 404 no ground there. |
+| File that never was | Sound, though wider than a long window. With DASH it covers every unidentified segment. |
+| Sliding window's backlog | Unsound for a successor: publishing.md promises what the encoder still lists after an outage, and the newest 40 s first at a start. |
+| No seam without timestamps; an ad that goes on | Sound |
+| The other encoder's turn | Too wide: one later moment of the other excuses every earlier loss, even long before the takeover. |
+| 503 while a story runs | Unsound as a check: it also takes dropped connections, with no fault at all, so it cannot see leads 1, 2, 4 or 5. |
+| Absent key in `liveOrder` | Sound by the manual, but any playlist's promise excuses any absent key. |
+
+### What held
+
+With three lenders, homes of both releases, and publishers of both as main and standby: standbys on the same and another encoder, rivals, a paused publisher, an encoder's restart and end,
+and a killed origin, lender and scheduler. In about 7,000 answers no published rung's URL gave two sets of labels, and no new home gave 404 for a listed part. Shares of a rest had the right parts.
+Where it was checked, no automatic segment in parts mixed rungs.
+
 ## Control's fixes
 
 - `KeyReplacement.take` rewrites `join.json` with the enrolment token that it read at its start, now after a wait of up to five minutes.

@@ -319,7 +319,7 @@ final class LivePlaylist {
                     new LiveSeams.Edge(past.next() - 1, last.sequence(), last.discontinuities(), 0, -1, usualMs, 0),
                     run[0],
                     run[1] == 0 || leap == null ? run[1] : run[1] + leap.breaks(),
- run[2] != 0);
+                    run[2] != 0);
         }
         adopted = edgeNote != null || newest != null;
         standing = standing(0);

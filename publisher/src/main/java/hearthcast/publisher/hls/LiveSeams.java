@@ -192,7 +192,8 @@ final class LiveSeams {
         String note() {
             synchronized (LiveSeams.this) {
                 long passed = Math.max(adoptedSeam, seam.discontinuities);
-                return runFrom + " " + (edge == null ? 0 : Math.min(passed, edge.discontinuities)) + (trails ? " 1" : " 0");
+                return runFrom + " " + (edge == null ? 0 : Math.min(passed, edge.discontinuities))
+                        + (trails ? " 1" : " 0");
             }
         }
 
