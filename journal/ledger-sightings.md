@@ -39,6 +39,7 @@ That is one more condition in `Rejoin`. A peer that leads stands in for the answ
 - `recover` already moves the term a billion ahead, so it voids earlier sightings with no new mechanism, on all three replicas.
 - A server keeps the earliest entry at which the totals were reached. Otherwise an election or a read would count as lost credit.
 - When a restore brings a new lineage, the old one's sighting is moved out of any disk's reach. Three disks from before a restore then wait too.
+- The count of periods [falls only at a `reconcile`](bugs/recovered_ledger_pays_period_again.md), and every `close` is held against it.
 - The file `founded` is the same as a `recover`, and is removed once the replica serves. It used to switch the guard off for good.
 
 The directory's mark stays. It is in control's backups, so it outlasts the loss of every server's disk, and servers of 0.7.0 have nothing else.

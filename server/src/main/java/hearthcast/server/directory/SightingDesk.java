@@ -22,6 +22,9 @@ public final class SightingDesk {
     /** Takes a {@link Report} by POST, and gives a group's by GET, with {@code ?group=NUMBER}. */
     public static final String ROUTE = "/ledger/sightings";
 
+    /** By POST with {@code ?group=NUMBER&known=COUNT}: the operator has accounted for any periods beyond these. */
+    public static final String RECONCILED = ROUTE + "/reconciled";
+
     private static final int MOST_LINEAGES = 16;
 
     /** A group had credited so many receipts, and knew so many periods, by that entry. */
@@ -38,6 +41,10 @@ public final class SightingDesk {
         private boolean isNewsAfter(Report kept) {
             return sighting.isAfter(kept.sighting)
                     && (!hasTotalsOf(kept) || sighting.recoveries() > kept.sighting.recoveries());
+        }
+
+        private Report withPeriods(int count) {
+            return new Report(cluster, sighting, receipts, count);
         }
 
         private Report replaced() {
@@ -65,6 +72,10 @@ public final class SightingDesk {
             desk.take(group(request), request.json(Report.class));
             return AdminReply.empty();
         });
+        admin.route("POST", RECONCILED, Access.SERVER, request -> {
+            desk.forgetPeriodsBeyond(group(request), request.number("known"));
+            return AdminReply.empty();
+        });
     }
 
     /** One for each lineage, the latest first. */
@@ -85,17 +96,29 @@ public final class SightingDesk {
         return List.of();
     }
 
+    /** The count of periods never falls here, since a recovered group may have lost one that was paid. */
     synchronized void take(long group, Report report) throws IOException {
         List<Report> kept = reports(group);
         if (kept.stream().filter(report::isOfLineage).allMatch(report::isNewsAfter)) {
             Stream<Report> others =
                     kept.stream().filter(other -> !other.isOfLineage(report)).map(Report::replaced);
-            DurableFiles.write(
-                    file(group),
-                    Json.MAPPER.writeValueAsBytes(Stored.of(Stream.concat(Stream.of(report), others)
-                            .limit(MOST_LINEAGES)
-                            .toList())));
+            int periods = kept.stream()
+                    .filter(report::isOfLineage)
+                    .mapToInt(Report::periods)
+                    .reduce(report.periods, Math::max);
+            store(group, Stream.concat(Stream.of(report.withPeriods(periods)), others));
         }
+    }
+
+    private synchronized void forgetPeriodsBeyond(long group, long known) throws IOException {
+        store(group, reports(group).stream().map(kept -> kept.withPeriods(Math.clamp(known, 0, kept.periods))));
+    }
+
+    private void store(long group, Stream<Report> reports) throws IOException {
+        DurableFiles.write(
+                file(group),
+                Json.MAPPER.writeValueAsBytes(
+                        Stored.of(reports.limit(MOST_LINEAGES).toList())));
     }
 
     private Path file(long group) {

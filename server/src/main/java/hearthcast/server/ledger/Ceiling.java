@@ -49,6 +49,19 @@ public record Ceiling(long bytesPerS, @Nullable Duration statedLength) {
         }
     }
 
+    /**
+     * The same for a first period that the operator's calendar measured. That reading is not kept for long, so it is taken from how
+     * the calendars differ now.
+     */
+    boolean gaveFirst(long ceilingBytes, long foundedMs, Moment ended, Moment now) {
+        long aheadMs = now.operatorMs() - now.ledgerMs();
+        double lengthMs = 1e3 * (double) ceilingBytes / (double) bytesPerS - CREDIT_LAG_MS;
+        return statedLength == null
+                && ended.operatorMs() == 0
+                && Math.abs(aheadMs) > SLACK_MS / 2
+                && agree(ended.ledgerMs() + aheadMs - foundedMs, (long) lengthMs);
+    }
+
     /** For a group that closes a period only now, and so adds the credit since its end: the same rate, for that much longer. */
     static long extended(long ceilingBytes, Moment began, long foundedMs, Moment ended, Moment now) {
         long byLedger = now.ledgerMs() - ended.ledgerMs();
@@ -63,7 +76,12 @@ public record Ceiling(long bytesPerS, @Nullable Duration statedLength) {
 
     /** The ledger was not there when it began. The shorter length only holds pay back, which can be put right. */
     private static long firstLengthMs(long foundedMs, Moment now) {
-        return LongStream.of(now.ledgerMs() - foundedMs, now.operatorMs() - foundedMs)
+        long byLedger = now.ledgerMs() - foundedMs;
+        long byOperator = now.operatorMs() - foundedMs;
+        if (byLedger >= -SLACK_MS && Math.abs(byLedger - byOperator) <= SLACK_MS) {
+            return Math.max(0, byLedger); // which a repeated close can work out again
+        }
+        return LongStream.of(byLedger, byOperator)
                 .filter(ms -> ms >= -SLACK_MS)
                 .map(ms -> Math.max(0, ms))
                 .min()
@@ -73,7 +91,7 @@ public record Ceiling(long bytesPerS, @Nullable Duration statedLength) {
     private static long lengthMs(Moment began, Moment now) {
         long byLedger = now.ledgerMs() - began.ledgerMs();
         long byOperator = began.operatorMs() == 0 ? byLedger : now.operatorMs() - began.operatorMs();
-        if (Math.abs(byLedger - byOperator) > SLACK_MS + Math.abs(byLedger) / DRIFT) {
+        if (!agree(byLedger, byOperator)) {
             throw unclear("the period has lasted " + byLedger / 1_000 + " s by the ledger's calendar, but "
                     + byOperator / 1_000 + " s by those of the hosts that ran `close`");
         }
@@ -81,6 +99,10 @@ public record Ceiling(long bytesPerS, @Nullable Duration statedLength) {
             throw unclear("the ledger's calendar reads " + -byLedger / 1_000 + " s less than at the last close");
         }
         return Math.max(0, byLedger);
+    }
+
+    private static boolean agree(long lengthMs, long otherMs) {
+        return Math.abs(lengthMs - otherMs) <= SLACK_MS + Math.abs(lengthMs) / DRIFT;
     }
 
     private static BadInput unclear(String why) {

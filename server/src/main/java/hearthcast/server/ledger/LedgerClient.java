@@ -130,7 +130,7 @@ public class LedgerClient implements AutoCloseable {
         return new Moment(groups.getFirst().calendarMs(), System.currentTimeMillis());
     }
 
-    /** The most that the group has ever known, even before a restore. Empty if none of its {@link Onlookers} answers. */
+    /** The most that the group has known since it was last reconciled. Empty if none of its {@link Onlookers} answers. */
     OptionalInt mostPeriodsSeen(int group) {
         return Onlookers.reports(
                         cluster, group, Onlookers.of(cluster.spec(), group).toList(), admin)
@@ -139,6 +139,10 @@ public class LedgerClient implements AutoCloseable {
                         .max()
                         .orElse(0)))
                 .orElse(OptionalInt.empty());
+    }
+
+    void forgetPeriodsBeyond(int group, int known) {
+        Onlookers.forgetPeriodsBeyond(cluster, group, known, admin);
     }
 
     Periods periods(int group) throws IOException {

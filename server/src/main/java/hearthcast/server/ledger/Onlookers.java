@@ -131,6 +131,14 @@ final class Onlookers implements Outsiders {
                         .toList());
     }
 
+    /** One that misses this has the operator asked again. */
+    static void forgetPeriodsBeyond(ClusterDir cluster, int group, int known, AdminClient client) {
+        String path = SightingDesk.RECONCILED + "?group=" + group + "&known=" + known;
+        ServerSurvey.of(
+                of(cluster.spec(), group).toList(),
+                server -> client.withTimeout(TIMEOUT).send(server, "POST", path, new byte[0]));
+    }
+
     private static List<Report> reportsOf(Server server, int group, AdminClient client) throws IOException {
         try {
             return List.of(client.get(server, route(group), Report[].class));

@@ -62,6 +62,7 @@ public final class Payouts {
             List<String> savedBefore = files.names();
             reconciliation.catchUp();
             PeriodSpans spans = closable();
+            reconciliation.requireNoPeriodLost();
             boolean isNew = !spans.knows(name);
             boolean wasWhole =
                     !isNew && (files.has(name) || spans.unclosed(name).isEmpty());
@@ -185,7 +186,7 @@ public final class Payouts {
     }
 
     /** Only bytes are recorded, so this looks for an earlier end from which that rate gives them. */
-    private boolean hasCeiling(String name, Ceiling ceiling, PeriodSpans spans) {
+    private boolean hasCeiling(String name, Ceiling ceiling, PeriodSpans spans) throws IOException {
         Optional<Long> recorded = spans.closings(name)
                 .map(Periods.Closed::ceilingBytes)
                 .min(Long::compare)
@@ -194,10 +195,13 @@ public final class Payouts {
         Stream<Moment> starts = spans.names().reversed().stream()
                 .filter(other -> !other.equals(name))
                 .flatMap(other -> ended(other, spans).stream());
-        return recorded.isPresent()
-                && ended.isPresent()
-                && Stream.concat(Stream.of(Moment.UNKNOWN), starts)
-                        .anyMatch(began -> ceiling.gives(recorded.get(), began, foundedMs, ended.get()));
+        if (recorded.isEmpty() || ended.isEmpty()) {
+            return false;
+        }
+        return Stream.concat(Stream.of(Moment.UNKNOWN), starts)
+                        .anyMatch(began -> ceiling.gives(recorded.get(), began, foundedMs, ended.get()))
+                || (spans.names().indexOf(name) == 0
+                        && ceiling.gaveFirst(recorded.get(), foundedMs, ended.get(), ledger.now()));
     }
 
     private BadInput missing(String name) {

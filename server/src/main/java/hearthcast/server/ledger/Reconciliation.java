@@ -56,10 +56,12 @@ public final class Reconciliation {
     /** Returns the periods that the ledger learned of. */
     public List<String> reconcile(Word word) throws IOException {
         word.paid().forEach(LedgerRoutes::checkedName);
+        List<Integer> forgetful = forgetful();
         List<GroupStanding> groups = ledger.standings();
         LatestClose latest = latest(groups);
         for (String name : word.paid()) {
             if (!files.has(name)
+                    && forgetful.isEmpty()
                     && groups.stream()
                             .noneMatch(ours ->
                                     ours.recallsRestore() || ours.periods().knows(name))) {
@@ -70,9 +72,35 @@ public final class Reconciliation {
         }
         Set<String> learned = new LinkedHashSet<>();
         for (int group : ledger.allGroups()) {
-            learned.addAll(settle(group, groups, latest, word));
+            learned.addAll(settle(group, groups, latest, word, forgetful.contains(group)));
+        }
+        for (int group : forgetful) {
+            ledger.forgetPeriodsBeyond(group, ledger.periods(group).names().size());
         }
         return List.copyOf(learned);
+    }
+
+    /** A group that went on from old disks is in no doubt, and this folder may know no more than it does. */
+    void requireNoPeriodLost() throws IOException {
+        List<Integer> forgetful = forgetful();
+        if (!forgetful.isEmpty()) {
+            throw new BadInput("ledger group " + forgetful.getFirst()
+                    + " has lost a period that it once closed, and would pay its credit again: copy the payouts/ that has"
+                    + " it here, and run `hearthcast ledger reconcile` with --paid NAME for each lost period that was"
+                    + " paid, or with --nothing-paid");
+        }
+    }
+
+    /** The groups that know fewer periods than they were seen to. They are read second, since a close may come between. */
+    private List<Integer> forgetful() throws IOException {
+        List<Integer> seen = ledger.allGroups().parallelStream()
+                .map(group -> ledger.mostPeriodsSeen(group).orElse(0))
+                .toList();
+        List<GroupStanding> groups = ledger.standings();
+        return ledger.allGroups().stream()
+                .filter(group ->
+                        seen.get(group) > groups.get(group).periods().names().size())
+                .toList();
     }
 
     /** Reconciles the groups that the cluster folder shows to be behind, so far as that needs no word. */
@@ -85,7 +113,7 @@ public final class Reconciliation {
                     || latest.isNewsTo(group, ours)
                     || !files.unknownTo(group, ours.periods()).isEmpty();
             if (isBehind && !(ours.periods().inDoubt() && isStale(group, groups, latest))) {
-                settle(group, groups, latest, Word.NONE);
+                settle(group, groups, latest, Word.NONE, false);
             }
         }
     }
@@ -127,14 +155,14 @@ public final class Reconciliation {
         return latest;
     }
 
-    private List<String> settle(int group, List<GroupStanding> groups, LatestClose latest, Word word)
+    private List<String> settle(int group, List<GroupStanding> groups, LatestClose latest, Word word, boolean isForgetful)
             throws IOException {
         GroupStanding ours = groups.get(group);
         boolean hasEvidence = latest.isNewsTo(group, ours);
         List<String> proven = hasEvidence ? latest.periods(group).names() : List.of();
         Set<String> missed = new LinkedHashSet<>(proven);
         missed.addAll(files.unknownTo(group, ours.periods()));
-        if (ours.recallsRestore()) {
+        if (ours.recallsRestore() || isForgetful) {
             word.paid().stream()
                     .filter(name -> !files.has(name) && maySpan(name, group, groups, latest, word))
                     .forEach(missed::add);

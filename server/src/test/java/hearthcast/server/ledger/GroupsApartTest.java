@@ -152,6 +152,47 @@ class GroupsApartTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-2, -59, -61, -900, 2, 900})
+    void aRepeatKnowsTheFirstCeilingWhateverTheOperatorsCalendarReads(int aheadS) throws IOException {
+        ledger.pass(1_000);
+        ledger.setOperatorAhead(aheadS);
+        payouts.close("p1", CEILING);
+        ledger.pass(500);
+        payouts.close("p2", CEILING);
+
+        assertThat(payouts.close("p1", CEILING).hasCeiling()).isTrue();
+        assertThat(payouts.close("p1", new Ceiling(2, null)).hasCeiling()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void groupsThatWentOnFromOldDisksPayNoPeriodAgain(int recovered) throws IOException {
+        payouts.close("p1", CEILING);
+        DurableFiles.deleteTree(cluster.payoutsDir());
+        ledger.allGroups().subList(0, recovered).forEach(group -> ledger.recover(group, backup));
+
+        assertThatThrownBy(() -> payouts.close("p2", CEILING)).hasMessageContaining("has lost a period");
+        reconcile(List.of("p1"));
+        ledger.credit(ANN + 2);
+        payouts.close("p2", CEILING);
+        assertThat(ceilings("p2")).containsOnlyKeys(ANN + 2);
+    }
+
+    @Test
+    void theWordThatLostPeriodsWereNotPaidIsNeededOnce() throws IOException {
+        payouts.close("p1", CEILING);
+        payouts.close("p2", CEILING);
+        DurableFiles.deleteTree(cluster.payoutsDir());
+        ledger.allGroups().forEach(group -> ledger.recover(group, backup));
+
+        assertThatThrownBy(() -> payouts.close("p3", CEILING)).hasMessageContaining("--nothing-paid");
+        reconcile(List.of());
+        payouts.close("p3", CEILING);
+        payouts.close("p4", CEILING);
+        assertThat(ceilings("p3")).containsOnlyKeys(ANN, BEN);
+    }
+
     private void closeCutAfter(int calls, String name) {
         ledger.cutAfter(calls);
         assertThatThrownBy(() -> payouts.close(name, CEILING)).hasMessageContaining("cut short");

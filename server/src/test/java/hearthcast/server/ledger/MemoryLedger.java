@@ -30,6 +30,7 @@ final class MemoryLedger extends LedgerClient {
     private final List<SharedAccounts> groups = new ArrayList<>();
     private final Map<Integer, Integer> mostPeriods = new HashMap<>();
     private long nowMs;
+    private long operatorAheadMs;
     private int callsLeft = Integer.MAX_VALUE;
 
     private interface Writer {
@@ -45,6 +46,10 @@ final class MemoryLedger extends LedgerClient {
 
     void pass(long seconds) {
         nowMs += 1_000 * seconds;
+    }
+
+    void setOperatorAhead(long seconds) {
+        operatorAheadMs = 1_000 * seconds;
     }
 
     void cutAfter(int calls) {
@@ -69,6 +74,16 @@ final class MemoryLedger extends LedgerClient {
                         .flip());
     }
 
+    /** As `recover` does with disks of the backup's age: the group is in no doubt. */
+    void recover(int group, Path backup) {
+        groups.set(group, new SharedAccounts(Archive.BACKUP.read(backup, group, entry -> {
+            AccountsFormat.Reader reader = new AccountsFormat.Reader(entry);
+            Accounts accounts = new Accounts(reader.preamble());
+            reader.forEachChunk(accounts::restore);
+            return accounts;
+        })));
+    }
+
     /** As `restore --index` does. */
     void restore(int group, Path backup) {
         restore(group, backup, LatestClose.none(backup));
@@ -91,12 +106,17 @@ final class MemoryLedger extends LedgerClient {
 
     @Override
     Moment now() {
-        return new Moment(nowMs, nowMs);
+        return new Moment(nowMs, nowMs + operatorAheadMs);
     }
 
     @Override
     OptionalInt mostPeriodsSeen(int group) {
         return OptionalInt.of(mostPeriods.getOrDefault(group, 0));
+    }
+
+    @Override
+    void forgetPeriodsBeyond(int group, int known) {
+        mostPeriods.merge(group, known, Math::min);
     }
 
     /** As if the servers outside the ledger had lost their disks. */

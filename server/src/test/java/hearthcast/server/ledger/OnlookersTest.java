@@ -6,6 +6,7 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Json;
+import hearthcast.common.process.Health;
 import hearthcast.raft.Sighting;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.directory.SightingDesk;
@@ -17,6 +18,29 @@ import org.junit.jupiter.api.io.TempDir;
 
 class OnlookersTest {
     private static final Sighting SEEN = new Sighting(7, 3, 40);
+
+    @Test
+    void aPeriodThatARecoveryLostIsRememberedUntilTheOperatorHasSpoken(@TempDir Path temp) throws Exception {
+        try (TestCluster cluster = new TestCluster(temp.resolve("cluster"));
+                AdminClient client = AdminClient.server(cluster.dir());
+                LedgerClient ledger = new LedgerClient(cluster.dir())) {
+            ClusterDir dir = cluster.dir();
+            Sighting recovered = new Sighting(SEEN.lineage(), Health.TERMS_PER_RECOVERY + 1, 30);
+            for (SightingDesk.Report report : List.of(
+                    new SightingDesk.Report(dir.clusterId(), SEEN, 5, 2),
+                    new SightingDesk.Report(dir.clusterId(), recovered, 5, 1))) {
+                client.send(
+                        dir.spec().controls().getFirst(),
+                        "POST",
+                        SightingDesk.ROUTE + "?group=0",
+                        Json.MAPPER.writeValueAsBytes(report));
+            }
+            assertThat(ledger.mostPeriodsSeen(0)).hasValue(2);
+
+            ledger.forgetPeriodsBeyond(0, 1);
+            assertThat(ledger.mostPeriodsSeen(0)).hasValue(1);
+        }
+    }
 
     @Test
     void aReplicaThatWaitsHearsLaterServersTooButNotOneWhoseFileIsDamaged(@TempDir Path temp) throws Exception {
