@@ -40,6 +40,6 @@ My first oracle also blamed the ledger for periods that lay unpaid in the other 
 | Lead | Why |
 |---|---|
 | If no group or file knows when a paid period ended, the next begins at the `reconcile` | The other bound is the close before, which [lifts the ceiling](bugs/restore_lifts_ceiling.md). The excess is held, and listed; `--length-s` sets the length. |
-| The first period takes the shorter of two calendars | The ledger's was not read at `init`, so a steady difference cannot be told from a jump. This too only holds pay. |
+| The first period takes the shorter of two calendars that are over a minute apart | The ledger's was not read at `init`, so a steady difference cannot be told from a jump. This too only holds pay. |
 | A busy box's starts fill their room sooner than 5,400 | Its receipts then wait on the box, and none is dropped. |
 | A killed `close` leaves its `.draft-` folder | It takes room, and is never read. |
