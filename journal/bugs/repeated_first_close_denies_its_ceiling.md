@@ -10,6 +10,6 @@
 
 **Cost.** The first ceiling can be a minute's worth higher. With calendars far apart, a rate whose ceiling is within that slack passes for the same; the ceiling itself never changes.
 
-**Left.** A repeat is still refused if the calendars were over a minute apart and have since been corrected. Dropping the option lifts that. Storing the rate would end it, at the price of a new ledger format.
+**Left.** A repeat is still refused if the calendars were over a minute apart and have since been corrected. `GroupsApartTest.andOnceThatCalendarHasBeenCorrected` shows it, and is expected to fail. Dropping the option lifts the refusal. Storing the rate would end it, at the price of a new ledger format.
 
 **Test.** `GroupsApartTest.aRepeatKnowsTheFirstCeilingWhateverTheOperatorsCalendarReads`.

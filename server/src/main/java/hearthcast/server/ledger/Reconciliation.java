@@ -155,7 +155,8 @@ public final class Reconciliation {
         return latest;
     }
 
-    private List<String> settle(int group, List<GroupStanding> groups, LatestClose latest, Word word, boolean isForgetful)
+    private List<String> settle(
+            int group, List<GroupStanding> groups, LatestClose latest, Word word, boolean isForgetful)
             throws IOException {
         GroupStanding ours = groups.get(group);
         boolean hasEvidence = latest.isNewsTo(group, ours);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No group speaks for the others. At a byte a second, a ceiling is the period's length and two minutes. */
 class GroupsApartTest {
@@ -163,6 +164,19 @@ class GroupsApartTest {
 
         assertThat(payouts.close("p1", CEILING).hasCeiling()).isTrue();
         assertThat(payouts.close("p1", new Ceiling(2, null)).hasCeiling()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "neither the rate nor that reading is stored", withExceptions = AssertionError.class)
+    void andOnceThatCalendarHasBeenCorrected() throws IOException {
+        ledger.pass(1_000);
+        ledger.setOperatorAhead(-900);
+        payouts.close("p1", CEILING);
+        ledger.pass(500);
+        payouts.close("p2", CEILING);
+        ledger.setOperatorAhead(0);
+
+        assertThat(payouts.close("p1", CEILING).hasCeiling()).isTrue();
     }
 
     @ParameterizedTest
