@@ -14,7 +14,7 @@
 
 **What each does alone.** The question keeps control from enrolling anyone while a server that knows better is running. The era keeps that server's copy in every case. `BlankControlTest` has one test for each.
 
-**A wrong guess.** A late copy seemed to need only the merge that late servers get after a restore. That skips no ids, so control would have gone on giving out the first cluster's. It sets itself back instead, and so waits for all servers or for `control resume`. Commands from between stay, having the later stamps.
+**A wrong guess.** A late copy seemed to need only the merge that late servers get after a restore. That skips no ids, so control would have gone on giving out the first cluster's. It sets itself back instead, and so waits for all servers or for `control resume`. Commands from between stay, having the later stamps, but for [drafts](bugs/blank_control_gives_away_title_ids.md). Running [homes and publishers](bugs/blank_control_empties_homes.md) keep their copies too.
 
 **What remains.** A blank control that runs while no other server does is a new cluster by all that it can see. A box that enrols in that time gets an id which the first cluster may have given out. A cluster that 0.7.0 has already founded twice has two histories in era 0, and a backup of the first is not merged.
 

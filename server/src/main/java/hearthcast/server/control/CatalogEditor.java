@@ -132,6 +132,12 @@ final class CatalogEditor {
         edit(id).purged.add(id);
     }
 
+    /** Leaves no trace of it. */
+    void forget(int id) {
+        clear(id);
+        setStamps(id, EditionStamps.NONE);
+    }
+
     /** Leaves only the id's stamps. */
     void clear(int id) {
         Edit edit = edit(id);

@@ -231,14 +231,17 @@ sealed interface Command {
         Command change();
 
         /** Why those copies no longer do, or empty. */
-        String refusalIn(ControlState.View now);
+        String refusalIn(ControlState.View now, long nowMs);
     }
 
-    /** Retires origins, unless the {@link OriginDuties} are no longer those that were checked. */
-    record ApplyChecked(Reshape change, long holdings) implements OfCopies {
+    /** Retires origins, unless the {@link OriginDuties} are no longer those that were checked, or the check is too old. */
+    record ApplyChecked(Reshape change, long holdings, long untilMs) implements OfCopies {
         @Override
-        public String refusalIn(ControlState.View now) {
-            return OriginDuties.digest(now.settings().spec(), now.pages().values()) == holdings
+        public String refusalIn(ControlState.View now, long nowMs) {
+            return nowMs <= untilMs
+                            && OriginDuties.digest(
+                                            now.settings().spec(), now.pages().values())
+                                    == holdings
                     ? ""
                     : OriginDuties.CHANGED;
         }
@@ -247,7 +250,7 @@ sealed interface Command {
     /** Lists a title, unless any of these {@linkplain Keepers#bits origins} has been retired since its copies there were counted. */
     record PublishCounted(Publish change, long origins) implements OfCopies {
         @Override
-        public String refusalIn(ControlState.View now) {
+        public String refusalIn(ControlState.View now, long nowMs) {
             return (origins & ~Keepers.bits(now.settings().spec().origins())) == 0 ? "" : OriginDuties.RETIRED;
         }
     }

@@ -73,6 +73,9 @@ public final class ControlClient implements AutoCloseable {
     /** A library that is being published changes the catalogue during most checks, but each is shorter than the last. */
     private static final int MOST_CHECKS = 20;
 
+    /** A live title grows without a word to control, so a check of its copies holds for no longer. */
+    private static final Duration LIVE_CHECK_HOLDS = Duration.ofSeconds(2);
+
     public interface CopyCheck {
         /** Throws unless the origins that stay hold all that this lists. */
         void requireCopies(Listing listing) throws InterruptedException;
@@ -317,17 +320,27 @@ public final class ControlClient implements AutoCloseable {
                         "another command has changed the servers or the cap; put that in cluster.toml, and run this again");
             }
             check.requireCopies(seen);
+            boolean isGrowing =
+                    seen.titles().stream().anyMatch(title -> title.live() && !seen.isKnownToHaveEnded(title.id()));
+            long untilMs = isGrowing ? calendarAt(System.nanoTime() + LIVE_CHECK_HOLDS.toNanos()) : Long.MAX_VALUE;
             try {
                 return noted(send(
                         new Command.Apply(spec),
                         (movedAreStopped ? "&" + ControlServer.STOPPED : "") + "&" + ControlServer.CHECKED + "="
-                                + OriginDuties.digest(seen.settings().spec(), seen.pages())));
+                                + OriginDuties.digest(seen.settings().spec(), seen.pages())
+                                + "&" + ControlServer.HOLDS_UNTIL + "=" + untilMs));
             } catch (BadInput refusal) {
                 if (round == MOST_CHECKS || !OriginDuties.CHANGED.equals(refusal.getMessage())) {
                     throw refusal;
                 }
             }
         }
+    }
+
+    /** What control's calendar shows at this {@link System#nanoTime}, or a little less. */
+    private long calendarAt(long thenNs) throws IOException {
+        long nowMs = atLeader(control -> client.get(control, ControlServer.CALENDAR, Long.class));
+        return nowMs + TimeUnit.NANOSECONDS.toMillis(thenNs - System.nanoTime());
     }
 
     /** The origins that answer from another {@link Seat} than the one that has their share, each with its own. */
@@ -438,7 +451,14 @@ public final class ControlClient implements AutoCloseable {
     public Listing listing() throws IOException {
         Listing newest = atLeader(control -> {
             client.get(control, ControlServer.VERSION, Long.class);
-            return fetcher.newest(control.adminUri(), known);
+            Listing last = known;
+            Listing next = fetcher.newest(control.adminUri(), last);
+            if (last != null
+                    && Eras.isAsFounded(next.settings())
+                    && next.settings().hasNotHeard(last)) {
+                throw new IOException("it has lost its disks, and has yet to hear from another server");
+            }
+            return next;
         });
         known = newest;
         finder.learn(newest);

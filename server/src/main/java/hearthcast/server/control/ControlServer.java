@@ -61,6 +61,9 @@ public final class ControlServer implements AutoCloseable {
     /** Another: what it has checked, by which it becomes a {@link Command.OfCopies}. */
     static final String CHECKED = "checked";
 
+    /** Another: until when that check holds, in ms by control's calendar. */
+    static final String HOLDS_UNTIL = "holds-until";
+
     /** Another: the caller's calendar, in ms. */
     static final String CALLED_AT = "called-at";
 
@@ -123,6 +126,7 @@ public final class ControlServer implements AutoCloseable {
         homes.meterResends(gate::onResent);
         supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
         supply.limitErrors(homes);
+        supply.spareHomesBelow(now -> Eras.leastVersion(now.settings()));
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
@@ -256,7 +260,7 @@ public final class ControlServer implements AutoCloseable {
         }
         if (command instanceof Command.Reshape change && request.optional(CHECKED) != null) {
             upgrade.require();
-            command = new Command.ApplyChecked(change, request.number(CHECKED));
+            command = new Command.ApplyChecked(change, request.number(CHECKED), request.number(HOLDS_UNTIL));
         }
         // No origin is retired under an earlier format, but by a command of an earlier release.
         if (command instanceof Command.Publish change

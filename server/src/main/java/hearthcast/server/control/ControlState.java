@@ -258,7 +258,7 @@ final class ControlState implements StateMachine {
         }
         if (entry.command() instanceof Command.OfCopies resting) {
             View now = view;
-            String refusal = now == null ? STARTING : resting.refusalIn(now);
+            String refusal = now == null ? STARTING : resting.refusalIn(now, entry.atMs());
             return refusal.isEmpty()
                     ? decide(
                             new ControlEntry(entry.format(), entry.request(), entry.atMs(), resting.change()),
@@ -405,12 +405,21 @@ final class ControlState implements StateMachine {
                 : losses.setBack(recoveries, titles.nextId(), true);
     }
 
-    /** Whatever has been done since a needless founding stays, and is merged like a backup. */
+    /**
+     * What has been done since a needless founding stays, and is merged like a backup. Its drafts and purged editions do not: they
+     * have the ids of the cluster's first titles, and later stamps.
+     */
     private void refound(Command.Refound command, long nowMs) {
+        StampedEdition.allOf(titles.pages().values())
+                .filter(edition -> edition.standing() == StampedEdition.Standing.DRAFT
+                        || edition.standing() == StampedEdition.Standing.PURGED)
+                .forEach(edition -> titles.forget(edition.id()));
+        titles.flush();
+        View now = view;
         // What stands in must be older than all that the servers know.
-        View left = Objects.requireNonNullElseGet(
-                view,
-                () -> new View(1, SettingsRules.found(command.blank(), 1).with(DirectoryStamps.after(0)), Map.of()));
+        View left = now != null
+                ? new View(now.version, now.settings, titles.pages())
+                : new View(1, SettingsRules.found(command.blank(), 1).with(DirectoryStamps.after(0)), Map.of());
         backup = image(left, Math.max(1, nowMs));
         view = null;
         losses = losses.setBack(command.recoveries(), titles.nextId(), false);

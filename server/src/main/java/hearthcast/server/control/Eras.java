@@ -54,6 +54,11 @@ final class Eras {
         return of(settings) > 0 && settings.stamps().orElseThrow().heard().isEmpty();
     }
 
+    /** Versions follow the calendar, so any below this one is of an earlier founding. 0 once control knows of other eras. */
+    static long leastVersion(ServerSettings settings) {
+        return isAsFounded(settings) ? (of(settings) >> BITS_OF_SECOND) * 1_000 : 0;
+    }
+
     /** An era's first, which is that of a cap that the operator states to resume. */
     static long stampOfResume(ServerSettings settings) {
         return of(settings) + 1;

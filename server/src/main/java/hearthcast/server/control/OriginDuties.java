@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /** Sums up the servers, the cap and what origins must hold, so that a retirement is refused if any has changed since its check. */
 final class OriginDuties {
     static final String CHANGED =
-            "titles were published, or the cluster changed, while copies were checked; run this again";
+            "titles or the cluster changed while copies were checked, or control was slow to answer; run this again";
 
     static final String RETIRED = "an origin has been retired since the title's copies were counted";
 
@@ -30,7 +30,8 @@ final class OriginDuties {
         return Stream.concat(page.titles().keySet().stream(), page.replaced().keySet().stream())
                 .mapToLong(id -> {
                     Publication publication = page.publications().get(id);
-                    return Scatter.mix(Scatter.mix(id + 1L) + (publication == null ? 0 : publication.linksVersion()));
+                    long ofEdition = Scatter.mix(publication != null && publication.ended() ? ~id : id + 1L);
+                    return Scatter.mix(ofEdition + (publication == null ? 0 : publication.linksVersion()));
                 })
                 .sum();
     }

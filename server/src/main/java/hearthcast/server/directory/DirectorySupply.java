@@ -69,6 +69,7 @@ public final class DirectorySupply {
     private final PollSchedule schedule = new PollSchedule();
     private final Watchers watchers = new Watchers(DirectorySupply::nowMs);
     private volatile Consumer<AdminRequest> pollListener = _ -> {};
+    private volatile ToLongFunction<Listing> leastVersion = _ -> 0;
     private boolean servesHomes;
     private volatile @Nullable ExcerptSource excerpts;
 
@@ -170,6 +171,11 @@ public final class DirectorySupply {
                 Access.ANYONE,
                 0,
                 request -> outlet.pace(Lane.POLL_AGAIN, () -> isRevoked(request)));
+    }
+
+    /** A home that has a version below this one keeps it: it knows more than this directory does. */
+    public void spareHomesBelow(ToLongFunction<Listing> version) {
+        leastVersion = version;
     }
 
     /** Part of {@link #serveHomes}, for a port that is open for a while before that. */
@@ -282,6 +288,9 @@ public final class DirectorySupply {
             if (listing.head().root().length == 0) {
                 throw new IOException(
                         "this server's directory was signed by an earlier release; upgrade control first");
+            }
+            if (after > 0 && after < leastVersion.applyAsLong(listing)) {
+                throw new IOException("control has lost its disks, and has yet to hear from another server");
             }
             BooleanSupplier hearsAll = hearsAllSchedulers;
             DirectoryOffer offer = offer(
