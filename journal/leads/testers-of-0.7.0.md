@@ -122,7 +122,7 @@ All at fa971b6c, with ffmpeg 5.1, on a machine at four to twelve times its capac
 
 ## The gateway's fixes
 
-The load was 120 to 800. The scripts and logs that it names are in the shared folder, under `leads-0.8.0`.
+The load was 120 to 800. The scripts and logs that it names were not kept.
 
 1. **Channels that have stood still or been replaced for 50 s refuse their last parts, and whole segments, with 503 after 7 to 9 s.** Perhaps a step back.
    With three lenders and three such channels asked for at once (three_still_channels.py), new homes refused 15 of 36 requests in two runs, and homes of 0.7.0 none of 24.
