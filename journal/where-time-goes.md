@@ -21,6 +21,13 @@ Before the third round, with [late boxes](late-boxes.md) kept from healthy homes
 9. Is the queue in the test network? Each machine times ten echoes a second with the others. If some machines are late again, do the rest stay healthy?
 10. What does bundling save among a hundred machines, which three hosts on one cannot show?
 
+Before the fourth round, on 0.8.0, whose homes [send less when unanswered](unanswered-fleets.md):
+
+11. Does the whole region, on as many machines as the second round had, keep its marks and promises now that late boxes are kept apart and packets are bundled? Or do lateness and overload still spread?
+12. Who is downgraded on sound machines, and when? The logbook now tells live viewers from the rest, and has the homes' counters.
+
+A 32nd on eleven machines first tries the scripts.
+
 ## The third round: 45% of the region
 
 `region-part.toml` has 350,000 boxes, 225,000 viewers and a live crowd of 50,000, with the second round's storms, faults, shrink and delay between machines. The killed scheduler is one of seven.

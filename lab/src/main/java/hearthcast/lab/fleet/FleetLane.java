@@ -36,6 +36,7 @@ import hearthcast.transport.net.Loop;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -60,6 +61,7 @@ final class FleetLane implements ViewerDriver.Stage {
     /** A lane works in turns this far apart, since waking for each packet and timer costs more than handling it. */
     static final int TURN_US = 2_000;
 
+    private static final int COUNTERS_EVERY_US = 10 * SECOND_US;
     private static final int LAG_PROBE_US = 20_000;
     private static final int LAG_WORTH_A_LINE_US = 100_000;
 
@@ -144,6 +146,7 @@ final class FleetLane implements ViewerDriver.Stage {
         at(SECOND_US / 2, () -> eachSecond(SECOND_US / 2));
         at(0, () -> probeLag(0));
         logThread(-Rig.LEAD_US);
+        at(0, () -> logCounters(0, Map.of()));
         at(world.scenario().warmupUs(), () -> traffic.setCounting(true));
         at(world.scenario().durationUs(), () -> traffic.setCounting(false));
         timers.workInTurns(TURN_US);
@@ -158,7 +161,7 @@ final class FleetLane implements ViewerDriver.Stage {
     void end(HomeSession session) {
         sessions.remove(session.home());
         session.end();
-        addCounters(session.core().counters());
+        addCounters(session.core().counters(), counters);
     }
 
     /** Call on the loop. */
@@ -221,8 +224,12 @@ final class FleetLane implements ViewerDriver.Stage {
     }
 
     @Override
-    public void onAnswered(long dueUs, boolean startup, int track) {
-        logbook.count(track == Track.NONE ? "refused" : track == 0 ? "on_top" : "downgraded", dueUs, 1);
+    public void onAnswered(long dueUs, boolean startup, boolean live, int track) {
+        String outcome = track == Track.NONE ? "refused" : track == 0 ? "on_top" : "downgraded";
+        logbook.count(outcome, dueUs, 1);
+        if (live) {
+            logbook.count("live_" + outcome, dueUs, 1);
+        }
         time(startup ? "first_request" : "later_request", nowUs() - dueUs);
     }
 
@@ -327,6 +334,17 @@ final class FleetLane implements ViewerDriver.Stage {
         at(dueUs + SECOND_US, () -> logThread(dueUs + SECOND_US));
     }
 
+    /** Logs how far the homes' counters have risen, at the second in which the period began. */
+    private void logCounters(long dueUs, Map<String, Long> before) {
+        Map<String, Long> totals = new HashMap<>(counters);
+        sessions.values().forEach(session -> addCounters(session.core().counters(), totals));
+        totals.forEach((name, total) ->
+                logbook.count("homes_" + name, dueUs - COUNTERS_EVERY_US, total - before.getOrDefault(name, 0L)));
+        if (dueUs < world.scenario().durationUs()) {
+            at(dueUs + COUNTERS_EVERY_US, () -> logCounters(dueUs + COUNTERS_EVERY_US, totals));
+        }
+    }
+
     private void watch(ViewerDriver driver, HomeSession session) {
         if (driver.dueUs() != Long.MAX_VALUE) {
             // A request's clock runs from when it is due, and a real player does not queue behind other homes.
@@ -395,9 +413,9 @@ final class FleetLane implements ViewerDriver.Stage {
         }
     }
 
-    private <E extends Enum<E>> void addCounters(Counters<E> source) {
+    private static <E extends Enum<E>> void addCounters(Counters<E> source, Map<String, Long> totals) {
         for (E name : source.names().getEnumConstants()) {
-            tally(name.name().toLowerCase(Locale.ROOT), source.get(name));
+            totals.merge(name.name().toLowerCase(Locale.ROOT), source.get(name), Long::sum);
         }
     }
 

@@ -40,7 +40,7 @@ public final class ViewerDriver {
         byte[] publishedHash(long segment);
 
         /** The viewer has a request's segment on this track, before any pacing, or has refused it with {@link Track#NONE}. */
-        default void onAnswered(long dueUs, boolean startup, int track) {}
+        default void onAnswered(long dueUs, boolean startup, boolean live, int track) {}
     }
 
     private final World world;
@@ -235,7 +235,7 @@ public final class ViewerDriver {
                 throw new IllegalStateException(
                         "asked for " + SegmentKey.format(asked) + " and got " + SegmentKey.format(segment));
             }
-            stage.onAnswered(dueUs, startup, SegmentKey.track(segment));
+            stage.onAnswered(dueUs, startup, world.programme().isLive(asked), SegmentKey.track(segment));
             Guide pacer = guide;
             Runnable lastByte =
                     () -> handOver(segment, stage.publishedHash(segment), stage.hash(content), centralBytes);
@@ -250,7 +250,7 @@ public final class ViewerDriver {
 
         @Override
         public void onRefused(Refusal reason, int retryAfterMs) {
-            stage.onAnswered(dueUs, startup, Track.NONE);
+            stage.onAnswered(dueUs, startup, world.programme().isLive(asked), Track.NONE);
             recorder.refused(number, stage.nowUs(), reason);
             during.onRefused(dueUs);
             end(allowedUs());
