@@ -6,6 +6,7 @@ import hearthcast.protocol.Batch;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.OwnAddresses;
+import hearthcast.transport.net.ServiceTimes;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
@@ -83,8 +84,8 @@ public final class RoutedSocket implements DatagramSocket {
     }
 
     @Override
-    public void dedicate(int readEveryUs) {
-        socket.dedicate(readEveryUs);
+    public void dedicate(int readEveryUs, ServiceTimes times) {
+        socket.dedicate(readEveryUs, times);
     }
 
     @Override

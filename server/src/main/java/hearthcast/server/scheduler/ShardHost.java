@@ -123,7 +123,7 @@ final class ShardHost implements AutoCloseable {
                     .next()
                     .core();
             shard.passWordsTo(directory.voices());
-            socket.dedicate(READ_EVERY_US);
+            socket.dedicate(READ_EVERY_US, ShardSeries.times(admin.metrics(), Integer.toString(local)));
             admin.metrics().counters(shard.counters(), ShardSeries::of, "shard", Integer.toString(local));
             RecentCounts recent = new RecentCounts(shard.counters());
             recent.reportTo(admin.metrics(), Integer.toString(local));

@@ -3,15 +3,38 @@ package hearthcast.server.scheduler;
 import static hearthcast.client.admin.Series.counter;
 import static hearthcast.client.admin.Series.gauge;
 
+import hearthcast.client.admin.Metrics;
 import hearthcast.client.admin.Series;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.daemon.admin.RouterLabel;
 import hearthcast.protocol.message.Router;
 import hearthcast.server.control.FleetHealth;
+import hearthcast.transport.net.ServiceTimes;
 
 /** The names of a shard's metrics. */
-final class ShardSeries {
+public final class ShardSeries {
+    /** A counter of datagrams, by {@code shard} and {@link #AT_LEAST_MS}. */
+    public static final String SERVED = "scheduler_datagrams_served";
+
+    public static final String AT_LEAST_MS = "at_least_ms";
+
     private ShardSeries() {}
+
+    /** New ones, with their metrics. */
+    static ServiceTimes times(Metrics metrics, String shard) {
+        ServiceTimes times = new ServiceTimes();
+        for (int ms : ServiceTimes.STEPS_MS) {
+            metrics.counter(
+                    SERVED,
+                    "Datagrams that took at least so long from reaching the host until they were answered or shed.",
+                    () -> (double) times.atLeast(ms),
+                    "shard",
+                    shard,
+                    AT_LEAST_MS,
+                    Integer.toString(ms));
+        }
+        return times;
+    }
 
     static Series of(ShardCounter counter) {
         return switch (counter) {

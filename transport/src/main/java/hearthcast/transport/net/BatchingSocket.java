@@ -9,6 +9,7 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class BatchingSocket implements DatagramSocket {
 
     private Receiver receiver = (_, _, _) -> {};
     private Consumer<Batch> expectant = _ -> {};
+    private @Nullable ServiceTimes times;
     private int readEveryUs;
     private long readUs;
     private @Nullable IoRegistration registration;
@@ -66,7 +68,14 @@ final class BatchingSocket implements DatagramSocket {
     }
 
     @Override
-    public void dedicate(int everyUs) {
+    public void dedicate(int everyUs, ServiceTimes into) {
+        try {
+            udp.tellArrivals();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        in.expectStamps();
+        times = into;
         readEveryUs = everyUs;
     }
 
@@ -192,8 +201,23 @@ final class BatchingSocket implements DatagramSocket {
             in.deliver(received.size, receiver);
             reading = false;
             flush();
+            time(received.size);
         }
         return datagrams;
+    }
+
+    private void time(int served) {
+        if (times != null) {
+            long nowUs = calendarUs();
+            for (int index = 0; index < served; index++) {
+                times.add(nowUs - in.arrivedUs(index));
+            }
+        }
+    }
+
+    private static long calendarUs() {
+        Instant now = Instant.now();
+        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
     }
 
     private void flushAtEndOfTurn() {
@@ -221,7 +245,7 @@ final class BatchingSocket implements DatagramSocket {
         /** A batch that is not full has emptied the socket. */
         @Override
         public long waitedMs() {
-            return size < CAPACITY ? 0 : Libc.lastWaitedMs(socket.intValue());
+            return size < CAPACITY || times == null ? 0 : System.currentTimeMillis() - in.arrivedUs(size - 1) / 1_000;
         }
 
         @Override

@@ -60,9 +60,9 @@ public interface DatagramSocket extends Sender, AutoCloseable {
     /**
      * Call on the loop, for a socket that sends only datagrams small enough for any path. Where datagrams are read in
      * batches, a busy socket is read at this interval rather than whenever it is readable, as a
-     * network card moderates its interrupts. The caller must close it, as the loop may not.
+     * network card moderates its interrupts, and each datagram is timed. The caller must close it, as the loop may not.
      */
-    default void dedicate(int readEveryUs) {}
+    default void dedicate(int readEveryUs, ServiceTimes times) {}
 
     /**
      * On Linux, makes a socket on all addresses send to each peer from the one at which that peer reached it. Otherwise the kernel

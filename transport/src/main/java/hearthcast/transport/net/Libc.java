@@ -16,7 +16,6 @@ import org.agrona.BufferUtil;
 /** The system calls of 64-bit Linux that Netty lacks or allocates around. Pointers are passed as longs. */
 final class Libc {
     private static final long SIOCOUTQNSD = 0x894B;
-    private static final long SIOCGSTAMP = 0x8906;
     private static final int MSG_DONTWAIT_NOSIGNAL = 0x40 | 0x4000;
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_INFO = 11;
@@ -122,14 +121,6 @@ final class Libc {
                 info.get(RETRANSMITS) != 0,
                 Integer.toUnsignedLong(info.getInt(TOTAL_RETRANS)) * headerBytes + info.getLong(BYTES_RETRANS),
                 info.getInt(UNACKED) == 0 && info.getInt(NOTSENT_BYTES) == 0);
-    }
-
-    /** How long ago the datagram that was read last arrived, by the calendar. The first call starts the stamping. */
-    static long lastWaitedMs(int fd) {
-        ByteBuffer time = RESULT.get();
-        return ioctl(fd, SIOCGSTAMP, time)
-                ? System.currentTimeMillis() - (time.getLong(0) * 1_000 + time.getLong(Long.BYTES) / 1_000)
-                : 0;
     }
 
     private static boolean ioctl(int fd, long request, ByteBuffer result) {

@@ -29,6 +29,10 @@ final class MessageVector {
     private static final int CMSG_TYPE = 12;
     private static final int CMSG_DATA = 16;
 
+    /** The control message with a {@code struct timeval}, which comes before any other. */
+    private static final int STAMP_BYTES = CMSG_DATA + 2 * Long.BYTES;
+
+    private static final int ARRIVAL_BYTES = STAMP_BYTES + ReturnAddresses.MESSAGE_BYTES;
     private static final int IOV_BASE = 0;
     private static final int IOV_LEN = 8;
     private static final int SIN_FAMILY = 16;
@@ -55,11 +59,11 @@ final class MessageVector {
     private final long[] addressees = new long[CAPACITY];
     private final UnsafeBuffer memory =
             new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * (HEADER_BYTES + SLOT_BYTES)));
-    private final UnsafeBuffer arrivals =
-            new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * ReturnAddresses.MESSAGE_BYTES));
+    private final UnsafeBuffer arrivals = new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * ARRIVAL_BYTES));
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
     private final AtomicLong unsent = new AtomicLong();
     private @Nullable ReturnAddresses returns;
+    private int stampBytes;
     private int received = CAPACITY;
 
     MessageVector() {
@@ -87,6 +91,17 @@ final class MessageVector {
         returns = addresses;
     }
 
+    /** Call once the socket stamps its datagrams, and not while a batch is in hand. */
+    void expectStamps() {
+        stampBytes = STAMP_BYTES;
+    }
+
+    /** When this datagram reached the kernel, by the calendar. Only after {@link #expectStamps}. */
+    long arrivedUs(int index) {
+        int stamp = index * ARRIVAL_BYTES + CMSG_DATA;
+        return arrivals.getLong(stamp) * 1_000_000 + arrivals.getLong(stamp + Long.BYTES);
+    }
+
     /** How many datagrams the kernel has refused. From any thread. */
     long unsent() {
         return unsent.get();
@@ -95,14 +110,13 @@ final class MessageVector {
     /** Reads one batch from the socket, and returns its size. An instance reads sockets of one family. */
     int receive(int fd) {
         // The kernel overwrites the room for a control message with the length of what it wrote.
-        for (int i = 0; returns != null && i < received; i++) {
-            memory.putLong(
-                    i * HEADER_BYTES + MSG_CONTROL,
-                    arrivals.addressOffset() + (long) i * ReturnAddresses.MESSAGE_BYTES);
-            memory.putLong(i * HEADER_BYTES + MSG_CONTROLLEN, ReturnAddresses.MESSAGE_BYTES);
+        boolean hasControl = returns != null || stampBytes > 0;
+        for (int i = 0; hasControl && i < received; i++) {
+            memory.putLong(i * HEADER_BYTES + MSG_CONTROL, arrivals.addressOffset() + (long) i * ARRIVAL_BYTES);
+            memory.putLong(i * HEADER_BYTES + MSG_CONTROLLEN, ARRIVAL_BYTES);
         }
         int count = Math.max(0, Libc.recvmmsg(fd, headers(0), CAPACITY));
-        received = returns == null ? CAPACITY : count;
+        received = hasControl ? count : CAPACITY;
         return count;
     }
 
@@ -112,8 +126,8 @@ final class MessageVector {
             int length = receivedBytes(i);
             if (length <= DatagramSocket.MAX_BYTES) {
                 long peer = peer(i);
-                if (returns != null && memory.getLong(i * HEADER_BYTES + MSG_CONTROLLEN) > 0) {
-                    returns.learn(peer, arrivals, i * ReturnAddresses.MESSAGE_BYTES);
+                if (returns != null && memory.getLong(i * HEADER_BYTES + MSG_CONTROLLEN) > stampBytes) {
+                    returns.learn(peer, arrivals, i * ARRIVAL_BYTES + stampBytes);
                 }
                 receiver.onDatagram(payload(i, length), length, peer);
             }

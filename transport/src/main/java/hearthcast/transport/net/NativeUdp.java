@@ -23,6 +23,10 @@ record NativeUdp(Socket socket, boolean ipv6, long address) {
     static final int IPPROTO_UDP = 17;
     static final int UDP_SEGMENT = 103;
 
+    // From asm-generic/socket.h.
+    private static final int SOL_SOCKET = 1;
+    private static final int SO_TIMESTAMP = 29;
+
     static final int DEFAULT_HOPS = -1;
 
     static NativeUdp bind(long wanted, boolean shared) throws IOException {
@@ -68,6 +72,11 @@ record NativeUdp(Socket socket, boolean ipv6, long address) {
     /** Has each datagram come with the address that it was sent to. A socket of both families gives an IPv4 one mapped. */
     void tellDestinations() throws IOException {
         socket.setIntOpt(ipv6 ? IPPROTO_IPV6 : IPPROTO_IP, ipv6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);
+    }
+
+    /** Has each datagram come with the time of its arrival. */
+    void tellArrivals() throws IOException {
+        socket.setIntOpt(SOL_SOCKET, SO_TIMESTAMP, 1);
     }
 
     void limitHops(int hops) throws IOException {

@@ -14,6 +14,9 @@ enum Count {
     /** Pools that had no sources for a request although their run was not only asked for ahead, but needed. */
     STARVED_POOLS,
 
+    /** Viewers' first asks for a need before any kill, and those of them that were answered, however late. */
+    FIRST_ASKS,
+    FIRST_ANSWERS,
     /** Answers that came after their ask was overdue. */
     LATE_ANSWERS,
 
@@ -52,6 +55,11 @@ enum Count {
     SCHEDULER_CPU_US,
     SCHEDULER_KERNEL_US,
 
+    /** How long shards' threads were ready to run and had no core. */
+    SHARDS_QUEUED_US,
+    /** Asks that shards dropped because they were behind, and repeats that they ignored. */
+    ASKS_SHED,
+    ASKS_CROSSED,
     SCHEDULER_ALLOCATED_BYTES,
     SCHEDULER_LIVE_BYTES,
 

@@ -32,7 +32,7 @@ public record HostPart(
         long lateUs,
         long seconds,
         PlacementTally.Packed tally) {
-    static final int VERSION = 5;
+    static final int VERSION = 6;
 
     enum Job {
         CONTROL,

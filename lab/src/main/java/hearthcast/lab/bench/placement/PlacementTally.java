@@ -1,10 +1,14 @@
 package hearthcast.lab.bench.placement;
 
+import hearthcast.transport.net.ServiceTimes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -31,6 +35,8 @@ final class PlacementTally {
 
         /** The generator's own part of that: how late the ask left, and the longest that its answer can have waited. */
         GENERATOR_DELAY,
+        /** From when a first ask left until its own answer was read: the network's part, and the scheduler's. */
+        ROUND_TRIP,
 
         /** For each box of a killed scheduler, from the kill until a successor knew its shelves, and first granted it. */
         BOX_MOVED,
@@ -52,13 +58,16 @@ final class PlacementTally {
 
     /** The form in which hosts hand a tally over. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Packed(Map<Count, Long> counts, Map<Time, byte[]> times, long[] decided) {}
+    record Packed(Map<Count, Long> counts, Map<Time, byte[]> times, long[] decided, Map<Integer, Long> served) {}
 
     private final Map<Count, Long> counts = new EnumMap<>(Count.class);
     private final Map<Time, Histogram> times = new EnumMap<>(Time.class);
 
     /** The requests that had their sources, in each span of the trial. */
     private final long[] decided = new long[TrialWindow.SPANS.size()];
+
+    /** By milliseconds: how many datagrams took their scheduler at least so long, by its own {@link ServiceTimes}. */
+    private final NavigableMap<Integer, Long> served = new TreeMap<>();
 
     PlacementTally() {
         for (Time time : Time.values()) {
@@ -133,6 +142,14 @@ final class PlacementTally {
         return counts.getOrDefault(count, 0L);
     }
 
+    void addServed(int atLeastMs, long datagrams) {
+        served.merge(atLeastMs, datagrams, Long::sum);
+    }
+
+    NavigableMap<Integer, Long> served() {
+        return Collections.unmodifiableNavigableMap(served);
+    }
+
     long wrong() {
         return Arrays.stream(Count.values())
                 .filter(Count::isWrong)
@@ -142,6 +159,7 @@ final class PlacementTally {
 
     PlacementTally add(PlacementTally other) {
         other.counts.forEach(this::add);
+        other.served.forEach(this::addServed);
         Arrays.setAll(decided, span -> decided[span] + other.decided[span]);
         other.times.forEach((time, histogram) -> times(time).add(histogram));
         return this;
@@ -153,12 +171,13 @@ final class PlacementTally {
             ByteBuffer bytes = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
             packed.put(time, Arrays.copyOf(bytes.array(), histogram.encodeIntoCompressedByteBuffer(bytes)));
         });
-        return new Packed(counts, packed, decided);
+        return new Packed(counts, packed, decided, served);
     }
 
     static PlacementTally unpack(Packed packed) throws DataFormatException {
         PlacementTally tally = new PlacementTally();
         packed.counts.forEach(tally::add);
+        packed.served.forEach(tally::addServed);
         System.arraycopy(packed.decided, 0, tally.decided, 0, Math.min(packed.decided.length, tally.decided.length));
         for (Map.Entry<Time, byte[]> entry : packed.times.entrySet()) {
             tally.times(entry.getKey())

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 
@@ -82,6 +83,11 @@ final class Summary {
         result.put("generator_drops", tally.get(Count.GENERATOR_DROPS));
         result.put("generator_p999_ms", tally.percentileMs(Time.GENERATOR_DELAY, 99.9));
         result.put("generator_max_ms", tally.percentileMs(Time.GENERATOR_DELAY, 100));
+        result.put("round_trip_p50_ms", tally.percentileMs(Time.ROUND_TRIP, 50));
+        result.put("round_trip_p999_ms", tally.percentileMs(Time.ROUND_TRIP, 99.9));
+        result.put("first_asks", tally.get(Count.FIRST_ASKS));
+        result.put("first_asks_unanswered", tally.get(Count.FIRST_ASKS) - tally.get(Count.FIRST_ANSWERS));
+        result.put("scheduler", scheduler(tally, seconds));
         if (tally.total(Time.DECISION_AFTER_KILL) > 0) {
             result.put("kill", kill(tally));
         }
@@ -104,6 +110,21 @@ final class Summary {
 
     private static long perCpuS(PlacementTally tally) {
         return tally.decided(Time.DECISION) * 1_000_000 / Math.max(1, tally.get(Count.SCHEDULER_CPU_US));
+    }
+
+    /** The schedulers' own part in slow asks. */
+    private static Map<String, Object> scheduler(PlacementTally tally, long seconds) {
+        NavigableMap<Integer, Long> served = tally.served();
+        Map<String, Object> own = new LinkedHashMap<>();
+        served.entrySet().stream()
+                .filter(step -> step.getValue() <= served.firstEntry().getValue() / 1_000)
+                .findFirst()
+                .ifPresent(step -> own.put("p999_under_ms", step.getKey()));
+        own.put("datagrams_by_least_ms", served);
+        own.put("asks_shed", tally.get(Count.ASKS_SHED));
+        own.put("asks_crossed", tally.get(Count.ASKS_CROSSED));
+        own.put("waiting_cores", ratio(tally.get(Count.SHARDS_QUEUED_US), seconds * 1_000_000));
+        return own;
     }
 
     /** Asks are counted as the requests that they stood for before the overload. */
