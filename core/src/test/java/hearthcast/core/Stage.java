@@ -127,6 +127,10 @@ final class Stage implements Directory {
     Keyring keys = KEYS;
 
     long nowUs = 1_000_000;
+
+    /** A real clock has moved on each time that it is read. */
+    int readingTakesUs;
+
     long asks;
     long wakes;
 
@@ -599,6 +603,7 @@ final class Stage implements Directory {
 
         @Override
         public long nowUs() {
+            leadUs += readingTakesUs;
             return nowUs + leadUs;
         }
 

@@ -124,6 +124,26 @@ class UnansweredFleetTest {
         assertThat(played).isEqualTo(20);
     }
 
+    @Test
+    void aClockThatMovesBetweenTwoReadingsHoldsNoAskBack() {
+        stage.catalog = Stage.film(40 * Shelf.RUN);
+        stage.transport.script = Scripted::flow;
+        stage.origin(50_000_000);
+        stage.lend(10, 4);
+        stage.runMs(60_000);
+        stage.transport.transfers.clear();
+        stage.readingTakesUs = 1;
+
+        watch(stage.viewer(50), 0);
+        stage.runMs(3 * SEGMENT_MS);
+
+        assertThat(played).isEqualTo(3);
+        assertThat(stage.transport.transfers)
+                .filteredOn(transfer -> transfer.ticket.holder() == Stage.id(50))
+                .isNotEmpty()
+                .noneMatch(transfer -> transfer.address == Stage.ORIGIN);
+    }
+
     private void watch(Home viewer, int sequence) {
         Ending ending = new Ending();
         viewer.request(SegmentKey.of(0, 0, sequence), SEGMENT_MS * 1_000, false, false, ending);

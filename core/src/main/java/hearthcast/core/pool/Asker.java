@@ -137,9 +137,9 @@ public final class Asker {
         link.counters().increment(HomeCounter.KNOCKS);
     }
 
-    /** Now, if an ask or a knock may go to this server. Otherwise when to look again. */
-    public long dueUs(long server) {
-        return silence.dueUs(server, link.nowUs());
+    /** The caller's own {@code nowUs}, if an ask or a knock may go to this server. Otherwise when to look again. */
+    public long dueUs(long server, long nowUs) {
+        return silence.dueUs(server, nowUs);
     }
 
     /**

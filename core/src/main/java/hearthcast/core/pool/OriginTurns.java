@@ -104,10 +104,10 @@ final class OriginTurns {
         }
         if (now >= barredUntilUs[need.value()] && (knocking == null || need.value() > knocking.value())) {
             long at = need == Need.FIRST_COPY ? issuer : shard;
-            if (asker.dueUs(at) > now) {
+            if (asker.dueUs(at, now) > now) {
                 onUnanswered();
                 leave(at);
-                waking.alarm.wakeAt(asker.dueUs(shard));
+                waking.alarm.wakeAt(asker.dueUs(shard, now));
                 return false;
             }
             knocking = need;

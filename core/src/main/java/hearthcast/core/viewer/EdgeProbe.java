@@ -163,7 +163,8 @@ final class EdgeProbe {
     }
 
     private void send(long to) {
-        if (asker.dueUs(to) <= link.nowUs()) {
+        long now = link.nowUs();
+        if (asker.dueUs(to, now) <= now) {
             link.witness().askSent(false);
             asker.send(to, asker.begin(segment), segment, 0, List.of(), this::onAnswer);
         }
