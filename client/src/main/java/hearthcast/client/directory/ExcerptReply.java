@@ -32,6 +32,8 @@ public record ExcerptReply(
     /** Under the 30 s after which some proxies drop a silent request. */
     public static final long WATCH_MS = 25_000;
 
+    private static final int NUMBERS_BYTES = 64;
+
     public ExcerptReply with(long pollAfterMs, byte[] otherTitles) {
         return new ExcerptReply(
                 new DirectoryOffer(
@@ -48,7 +50,8 @@ public record ExcerptReply(
     }
 
     public byte[] toBytes() {
-        Packer out = new Packer().number(offer.rotations().size());
+        Packer out = new Packer(offer.head().length + titles.length + NUMBERS_BYTES)
+                .number(offer.rotations().size());
         offer.rotations().forEach(rotation -> out.sized(Json.MAPPER.writeValueAsBytes(rotation)));
         return out.sized(offer.head())
                 .number(offer.pollAfterMs())

@@ -6,15 +6,14 @@ import hearthcast.client.directory.TitleTree.Fork;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Title;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a server's directory, as homes get it. No answer's size or cost grows with the catalogue. Thread-safe. */
@@ -80,16 +79,16 @@ public final class ExcerptSource {
     }
 
     private byte[] answer(ExcerptQuery query, Set<TitleTree> news) {
-        Places named = new Places(placesOf(query));
-        Places wanted = new Places(query.wanted());
-        Places stale = new Places(query.stale());
-        Packer out = new Packer();
+        int[] named = placesOf(query);
+        int[] wanted = toArray(query.wanted());
+        int[] stale = toArray(query.stale());
+        Packer out = new Packer(NEWS_BYTES);
         TreeCodec.write(
                 titles.top(),
                 (node, place) -> news.contains(node)
-                        || named.touch(place)
+                        || touch(named, place)
                         || (out.size() < ASKED_BYTES
-                                && (wanted.touch(place) || (node.changedIn > query.since() && stale.touch(place)))),
+                                && (touch(wanted, place) || (node.changedIn > query.since() && touch(stale, place)))),
                 out);
         return out.toBytes();
     }
@@ -111,39 +110,33 @@ public final class ExcerptSource {
         return changed;
     }
 
-    private List<Integer> placesOf(ExcerptQuery query) {
-        List<Integer> ids = new ArrayList<>(query.ids());
+    private int[] placesOf(ExcerptQuery query) {
+        IntArrayList places = new IntArrayList();
+        query.ids().forEach(id -> places.addInt(TitleTree.FIRST_LEAF + id));
         for (String name : query.names()) {
             Title current = listing.titleNamed(name);
             if (current != null) {
-                ids.add(current.id());
-                ids.addAll(titles.replacedOf(name));
+                places.addInt(TitleTree.FIRST_LEAF + current.id());
+                titles.replacedOf(name).forEach(id -> places.addInt(TitleTree.FIRST_LEAF + id));
             }
         }
-        return ids.stream().map(id -> TitleTree.FIRST_LEAF + id).toList();
+        return places.toIntArray();
     }
 
-    private static final class Places {
-        private final IntHashSet own = new IntHashSet();
-        private final IntHashSet onTheWay = new IntHashSet();
+    private static int[] toArray(List<Integer> places) {
+        int[] array = new int[places.size()];
+        Arrays.setAll(array, places::get);
+        return array;
+    }
 
-        Places(Collection<Integer> places) {
-            for (int place : places) {
-                own.add(place);
-                for (int above = place; above >= TitleTree.TOP && onTheWay.add(above); ) {
-                    above /= 2;
-                }
+    /** Whether this place is one of those, or above or below one. The shorter number is then the start of the longer. */
+    private static boolean touch(int[] places, int place) {
+        for (int other : places) {
+            int deeper = Integer.numberOfLeadingZeros(place) - Integer.numberOfLeadingZeros(other);
+            if (other >= TitleTree.TOP && (deeper > 0 ? other >> deeper == place : place >> -deeper == other)) {
+                return true;
             }
         }
-
-        /** Whether this place is one of them, or above or below one. */
-        boolean touch(int place) {
-            for (int above = place; above >= TitleTree.TOP && !own.isEmpty(); above /= 2) {
-                if (own.contains(above)) {
-                    return true;
-                }
-            }
-            return onTheWay.contains(place);
-        }
+        return false;
     }
 }

@@ -1,7 +1,9 @@
 package hearthcast.client.directory;
 
+import hearthcast.core.guard.HomeTable;
 import java.time.Duration;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The number of the last report that a scheduler has counted from each home, so that it counts no repeat. Thread-safe. */
 final class HeardReports {
@@ -11,8 +13,10 @@ final class HeardReports {
     /** Each start of a home counts on from a random number, so one that is further back than this is another start's. */
     private static final long MOST_BEHIND = 1 << 20;
 
-    private Long2LongHashMap latest = new Long2LongHashMap(0);
-    private Long2LongHashMap earlier = new Long2LongHashMap(0);
+    /** A shard's thread fills these, so they must grow a part at a time. Null until needed, since a home hears no reports. */
+    private @Nullable HomeTable latest;
+
+    private @Nullable HomeTable earlier;
     private final long startedNs;
     private long sinceNs;
 
@@ -26,13 +30,15 @@ final class HeardReports {
         return ageMs > (nowNs - startedNs) / 1_000_000;
     }
 
+    /** The number is above 0. */
     synchronized boolean isNew(long home, long number, long nowNs) {
-        if (nowNs - sinceNs > KEPT.toNanos()) {
+        if (latest == null || nowNs - sinceNs > KEPT.toNanos()) {
             earlier = latest;
-            latest = new Long2LongHashMap(0);
+            latest = new HomeTable(ThreadLocalRandom.current().nextLong());
             sinceNs = nowNs;
         }
-        long behind = latest.getOrDefault(home, earlier.get(home)) - number;
+        long last = latest.get(home);
+        long behind = (last == 0 && earlier != null ? earlier.get(home) : last) - number;
         if (behind >= 0 && behind < MOST_BEHIND) {
             return false;
         }

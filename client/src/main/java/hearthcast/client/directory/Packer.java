@@ -9,8 +9,17 @@ final class Packer {
 
     static final int DIGIT_BITS = 7;
 
-    private byte[] out = new byte[256];
+    private byte[] out;
     private int size;
+
+    Packer() {
+        this(256);
+    }
+
+    /** It grows if it needs more. */
+    Packer(int room) {
+        out = new byte[room];
+    }
 
     Packer number(long number) {
         makeRoom(Math.ceilDiv(Long.SIZE, DIGIT_BITS));

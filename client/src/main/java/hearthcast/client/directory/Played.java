@@ -30,7 +30,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -187,8 +186,11 @@ public final class Played {
     }
 
     public Map<Count, Long> counts() {
-        return Stream.of(Count.values())
-                .collect(Collectors.toMap(count -> count, count -> totals.get(count.ordinal())));
+        Map<Count, Long> counts = new EnumMap<>(Count.class);
+        for (Count count : Count.values()) {
+            counts.put(count, totals.get(count.ordinal()));
+        }
+        return counts;
     }
 
     public void raiseTo(Map<Count, Long> counts) {
@@ -382,9 +384,7 @@ public final class Played {
 
     /** Adds what a home has sealed, unless it is revoked. Returns false for a report that it has had before. */
     public boolean collect(Report report, Keyring keyring) {
-        if (keyring.isRevoked(report.home)
-                || Stream.concat(report.counts.values().stream(), report.unconfirmed.values().stream())
-                        .anyMatch(n -> n == null || n < 0 || n > MOST_PER_REPORT)) {
+        if (keyring.isRevoked(report.home) || !arePossible(report.counts) || !arePossible(report.unconfirmed)) {
             throw new BadInput(NO_REPORT);
         }
         if (report.number <= 0) {
@@ -402,6 +402,15 @@ public final class Played {
             }
         }
         return isNew;
+    }
+
+    private static boolean arePossible(Map<Count, Long> counts) {
+        for (Long amount : counts.values()) {
+            if (amount == null || amount < 0 || amount > MOST_PER_REPORT) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The route's name keeps it apart from a datagram's seal. */

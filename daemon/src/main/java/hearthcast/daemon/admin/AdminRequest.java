@@ -20,8 +20,10 @@ public final class AdminRequest {
         this.caller = caller;
         this.body = body;
         for (String pair : rawQuery == null ? new String[0] : rawQuery.split("&", -1)) {
-            String[] parts = pair.split("=", 2);
-            query.put(parts[0], parts.length == 1 ? "" : URLDecoder.decode(parts[1], StandardCharsets.UTF_8));
+            int equals = pair.indexOf('=');
+            query.put(
+                    equals < 0 ? pair : pair.substring(0, equals),
+                    equals < 0 ? "" : URLDecoder.decode(pair.substring(equals + 1), StandardCharsets.UTF_8));
         }
     }
 

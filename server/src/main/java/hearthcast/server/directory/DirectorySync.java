@@ -483,7 +483,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             }
             if (isNew && report.ageMs() == 0) {
                 voices.hear(report.home(), address, report.words());
-                report.viewing().stream().limit(1).forEach(sample -> viewing.hear(report.home(), address, sample));
+                if (!report.viewing().isEmpty()) {
+                    viewing.hear(report.home(), address, report.viewing().getFirst());
+                }
             }
             return desk.exchange(report.tallies(), get(), Loop.nowUs());
         };
@@ -577,7 +579,8 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
 
     /** Of those that it has asked while control was silent, by the last try at each. */
     private boolean hearsAllSchedulers() {
-        return heardPeer && silentPeers.stream().noneMatch(peer -> peer.role() == Role.SCHEDULER);
+        return heardPeer
+                && (silentPeers.isEmpty() || silentPeers.stream().noneMatch(peer -> peer.role() == Role.SCHEDULER));
     }
 
     /** The peer's word comes first, so that it covers what is then taken. */

@@ -41,9 +41,11 @@ final class PlayedDesk {
 
     /** Takes what a home has shown, and returns the tally for it to show next, unless enough homes have one. */
     synchronized @Nullable Tally exchange(List<Tally> shown, Keyring keyring, long nowUs) {
-        shown.stream()
-                .filter(tally -> !isOwn(tally) && tally.equals(sealed(tally, keyring)))
-                .forEach(this::hear);
+        for (Tally tally : shown) {
+            if (!isOwn(tally) && tally.equals(sealed(tally, keyring))) {
+                hear(tally);
+            }
+        }
         tallies.fill(TALLIES_PER_S, TALLIES_PER_S, nowUs);
         return tallies.take(1) == 0
                 ? null

@@ -4,8 +4,7 @@ import hearthcast.client.viewing.Stint;
 import hearthcast.client.viewing.ViewTally;
 import hearthcast.server.viewing.Cohort.Kind;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +12,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** The samples that one scheduler has had in the last few seconds. It knows networks, and no homes. Thread-safe. */
 final class ViewWindow {
@@ -23,9 +24,6 @@ final class ViewWindow {
     /** Of each kind, for trouble and again for audience. */
     static final int MOST_NOMINEES = 16;
 
-    /** Any other network is then at most a fifth of this scheduler's votes, and no worse than these. */
-    private static final int LISTED_APART = 4;
-
     /** Eight times what a scheduler of the largest fleet gets. */
     private static final int MOST_PER_SECOND = 4_096;
 
@@ -33,16 +31,18 @@ final class ViewWindow {
     private static final int MOST_OF_NETWORK_PER_SECOND = 64;
 
     private static final ViewTally[] TALLIES = ViewTally.values();
+    private static final Kind[] KINDS = Kind.values();
 
     /** Who watched what. */
     record Source(long network, String region, String isp, String release, String title) {
-        private List<Cohort> cohorts() {
-            return List.of(
-                    Cohort.ALL,
-                    new Cohort(Kind.REGION, region),
-                    new Cohort(Kind.ISP, isp),
-                    new Cohort(Kind.RELEASE, release),
-                    new Cohort(Kind.TITLE, title));
+        private String name(Kind kind) {
+            return switch (kind) {
+                case ALL -> Cohort.ALL.name();
+                case REGION -> region;
+                case ISP -> isp;
+                case RELEASE -> release;
+                case TITLE -> title;
+            };
         }
     }
 
@@ -58,8 +58,12 @@ final class ViewWindow {
 
     record Answer(List<Count> counts, List<Nominee> nominees) {}
 
+    /** What one source has said in one second. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Sample(Source source, double[] amounts) {}
+
     private static final class Second {
-        final Map<Source, double[]> amounts = new HashMap<>();
+        final Map<Source, Sample> samples = new HashMap<>();
         final Map<Long, Integer> sourcesOfNetwork = new HashMap<>();
     }
 
@@ -70,11 +74,12 @@ final class ViewWindow {
         long nowS = Math.floorDiv(nowMs, 1_000);
         bySecond.headMap(nowS - WINDOW_S).clear();
         Second second = bySecond.computeIfAbsent(nowS, _ -> new Second());
-        if (second.amounts.containsKey(source)
-                || (second.amounts.size() < MOST_PER_SECOND
+        if (second.samples.containsKey(source)
+                || (second.samples.size() < MOST_PER_SECOND
                         && second.sourcesOfNetwork.merge(source.network, 1, Integer::sum)
                                 <= MOST_OF_NETWORK_PER_SECOND)) {
-            double[] amounts = second.amounts.computeIfAbsent(source, _ -> new double[TALLIES.length]);
+            double[] amounts =
+                    second.samples.computeIfAbsent(source, _ -> new Sample(source, new double[TALLIES.length])).amounts;
             for (ViewTally tally : TALLIES) {
                 amounts[tally.ordinal()] += weight * stint.get(tally);
             }
@@ -82,27 +87,61 @@ final class ViewWindow {
     }
 
     /** Counts the cohorts that are wanted, and nominates others. */
-    Answer answer(Set<Cohort> wanted, long nowMs) {
-        Map<Cohort, Map<Long, double[]>> byCohort = new HashMap<>();
-        for (Map<Source, double[]> second : secondsBefore(Math.floorDiv(nowMs, 1_000))) {
-            second.forEach((source, amounts) -> {
-                for (Cohort cohort : source.cohorts()) {
-                    byCohort.computeIfAbsent(cohort, _ -> new HashMap<>())
-                            .merge(source.network, amounts, ViewWindow::sum);
-                }
-            });
+    synchronized Answer answer(Set<Cohort> wanted, long nowMs) {
+        long endS = Math.floorDiv(nowMs, 1_000);
+        Long2ObjectHashMap<List<Sample>> byNetwork = new Long2ObjectHashMap<>();
+        for (Second second : bySecond.subMap(endS - WINDOW_S, endS).values()) {
+            for (Sample sample : second.samples.values()) {
+                byNetwork
+                        .computeIfAbsent(sample.source.network, _ -> new ArrayList<>(1))
+                        .add(sample);
+            }
         }
+        Map<Kind, Map<String, Ballot>> ballots = new EnumMap<>(Kind.class);
+        byNetwork.forEachLong((network, samples) -> vote(network, samples, ballots));
         List<Count> counts = new ArrayList<>();
-        Map<Kind, List<Standing>> byKind = new HashMap<>();
-        byCohort.forEach((cohort, networks) -> {
-            Count count = count(cohort, networks);
-            if (wanted.contains(cohort)) {
+        Map<Kind, List<Standing>> byKind = new EnumMap<>(Kind.class);
+        ballots.forEach((kind, named) -> named.forEach((name, ballot) -> {
+            Count count = ballot.count(new Cohort(kind, name));
+            if (wanted.contains(count.cohort)) {
                 counts.add(count);
             }
-            byKind.computeIfAbsent(cohort.kind(), _ -> new ArrayList<>())
+            byKind.computeIfAbsent(kind, _ -> new ArrayList<>())
                     .add(new Standing(count, count.worst.values().stream().reduce(count.others, Votes::plus)));
-        });
+        }));
         return new Answer(counts, nominate(byKind));
+    }
+
+    /** Casts one network's vote in each of its cohorts. Most often it is in one of each kind, and so has the same vote in all. */
+    private static void vote(long network, List<Sample> samples, Map<Kind, Map<String, Ballot>> ballots) {
+        Ballot.Vote whole = voteOf(network, samples);
+        for (Kind kind : KINDS) {
+            Map<String, Ballot> named = ballots.computeIfAbsent(kind, _ -> new HashMap<>());
+            String first = samples.getFirst().source.name(kind);
+            boolean isOne = true;
+            for (int at = 1; at < samples.size(); at++) {
+                isOne &= samples.get(at).source.name(kind).equals(first);
+            }
+            if (isOne) {
+                named.computeIfAbsent(first, _ -> new Ballot()).add(whole);
+            } else {
+                samples.stream()
+                        .collect(Collectors.groupingBy(sample -> sample.source.name(kind)))
+                        .forEach((name, some) ->
+                                named.computeIfAbsent(name, _ -> new Ballot()).add(voteOf(network, some)));
+            }
+        }
+    }
+
+    private static Ballot.Vote voteOf(long network, List<Sample> samples) {
+        double[] sum = new double[TALLIES.length];
+        for (Sample sample : samples) {
+            for (int at = 0; at < sum.length; at++) {
+                sum[at] += sample.amounts[at];
+            }
+        }
+        return new Ballot.Vote(
+                network, sum[ViewTally.WATCHED_MS.ordinal()], Votes.ofOneNetwork(tally -> sum[tally.ordinal()]));
     }
 
     private record Standing(Count count, Votes votes) {}
@@ -122,38 +161,5 @@ final class ViewWindow {
                             Math.max(0, one.votes.trouble() - usual * one.votes.networks()))));
         }
         return List.copyOf(nominees);
-    }
-
-    private static Count count(Cohort cohort, Map<Long, double[]> networks) {
-        double watchedMs = 0;
-        Map<Long, Votes> worst = new HashMap<>();
-        Votes others = Votes.none();
-        for (Map.Entry<Long, double[]> network : networks.entrySet()) {
-            double[] amounts = network.getValue();
-            watchedMs += amounts[ViewTally.WATCHED_MS.ordinal()];
-            worst.put(network.getKey(), Votes.ofOneNetwork(tally -> amounts[tally.ordinal()]));
-            if (worst.size() > LISTED_APART) {
-                Map.Entry<Long, Votes> best = Collections.min(
-                        worst.entrySet(),
-                        Comparator.comparingDouble(one -> one.getValue().trouble()));
-                others = others.plus(best.getValue());
-                worst.remove(best.getKey());
-            }
-        }
-        return new Count(cohort, watchedMs / (1_000.0 * WINDOW_S), worst, others);
-    }
-
-    private synchronized List<Map<Source, double[]>> secondsBefore(long endS) {
-        return bySecond.subMap(endS - WINDOW_S, endS).values().stream()
-                .map(second -> Map.copyOf(second.amounts))
-                .toList();
-    }
-
-    private static double[] sum(double[] one, double[] other) {
-        double[] sum = one.clone();
-        for (int at = 0; at < sum.length; at++) {
-            sum[at] += other[at];
-        }
-        return sum;
     }
 }

@@ -13,7 +13,11 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.server.health.Voices;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -21,7 +25,10 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Takes the samples of viewing that a scheduler's homes report, and answers control and the operator. Thread-safe. */
+/**
+ * Takes the samples of viewing that a scheduler's homes report, and answers control and the operator. A shard's thread only leaves a
+ * sample in the tray: filing one can grow a large table, or wait for a reader. See journal/stalls-of-shards.md. Thread-safe.
+ */
 public final class ViewingDesk {
     /** Takes a list of homes, for the {@link Diary} of each that has one. */
     public static final String HOMES = "/viewing/homes";
@@ -36,6 +43,12 @@ public final class ViewingDesk {
 
     static final String COUNT = "/viewing/count";
 
+    /** Samples are filed so many together, which keeps the code and the tables in the processor's cache. */
+    static final int BATCH = 256;
+
+    /** Some seconds of the largest fleet's. More are dropped. */
+    private static final int MOST_IN_TRAY = 64 * BATCH;
+
     /** More than a household has at once. */
     private static final int MOST_PLAYERS = 8;
 
@@ -44,13 +57,19 @@ public final class ViewingDesk {
     /** Each gives null for a number that it does not know. */
     record Names(IntFunction<@Nullable String> titles, IntFunction<@Nullable String> regions) {}
 
+    private record Told(long home, long address, ViewSample sample, long atMs) {}
+
+    private final Queue<Told> tray = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger inTray = new AtomicInteger();
+    private final Executor clerk;
     private final Names names;
     private final Supplier<IspTable> isps;
     private final LongSupplier clockMs;
     private final ViewWindow window = new ViewWindow();
     private final Diaries diaries = new Diaries();
 
-    ViewingDesk(Names names, Supplier<IspTable> isps, LongSupplier clockMs) {
+    ViewingDesk(Names names, Supplier<IspTable> isps, LongSupplier clockMs, Executor clerk) {
+        this.clerk = clerk;
         this.names = names;
         this.isps = isps;
         this.clockMs = clockMs;
@@ -62,7 +81,7 @@ public final class ViewingDesk {
             List<RegionSpec> regions = listing.get().settings().spec().regions();
             return number < regions.size() ? regions.get(number).name() : null;
         });
-        ViewingDesk desk = new ViewingDesk(names, isps, clockMs);
+        ViewingDesk desk = new ViewingDesk(names, isps, clockMs, Thread::startVirtualThread);
         admin.route(
                 "POST",
                 COUNT,
@@ -89,9 +108,25 @@ public final class ViewingDesk {
         return title == null ? null : title.name();
     }
 
-    /** The address is the one that the report came from, over TCP. */
+    /** The home has shown that it gets answers at this address. Never waits. */
     public void hear(long home, long address, ViewSample sample) {
-        long nowMs = clockMs.getAsLong();
+        if (inTray.get() < MOST_IN_TRAY) {
+            tray.add(new Told(home, address, sample, clockMs.getAsLong()));
+            if (inTray.incrementAndGet() % BATCH == 0) {
+                clerk.execute(this::emptyTray);
+            }
+        }
+    }
+
+    private synchronized void emptyTray() {
+        for (int left = inTray.get(); left > 0; left--) {
+            inTray.decrementAndGet();
+            Told told = tray.remove();
+            file(told.home, told.address, told.sample, told.atMs);
+        }
+    }
+
+    private void file(long home, long address, ViewSample sample, long nowMs) {
         String region = names.regions.apply(HomeId.region(home));
         String listed = isps.get().place(address).isp();
         String isp = listed.isEmpty() ? UNLISTED : listed;
@@ -121,14 +156,17 @@ public final class ViewingDesk {
     }
 
     ViewWindow.Answer answer(Set<Cohort> wanted) {
+        emptyTray();
         return window.answer(wanted, clockMs.getAsLong());
     }
 
     List<Diary> diaryOf(long home) {
+        emptyTray();
         return diaries.of(home, clockMs.getAsLong()).stream().toList();
     }
 
     List<Diary> worstHomes(@Nullable String title) {
+        emptyTray();
         return diaries.worst(diary -> diary.isOf(title, names.titles), MOST_WORST_HOMES, clockMs.getAsLong());
     }
 }

@@ -31,7 +31,7 @@ final class ViewingFleet {
         }
         IspTable isps = IspTable.of(rows);
         ViewingDesk.Names names = new ViewingDesk.Names(id -> "title-" + id, number -> "region-" + number);
-        desks = Stream.generate(() -> new ViewingDesk(names, () -> isps, () -> nowMs))
+        desks = Stream.generate(() -> new ViewingDesk(names, () -> isps, () -> nowMs, Runnable::run))
                 .limit(schedulers)
                 .toList();
     }

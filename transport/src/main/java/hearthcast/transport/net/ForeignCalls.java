@@ -28,6 +28,14 @@ public final class ForeignCalls extends NativeCalls {
                 link("clock_gettime", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS), Linker.Option.critical(true));
     }
 
+    private static final class Timespec {
+        final long[] fields = new long[2];
+        final MemorySegment memory = MemorySegment.ofArray(fields);
+    }
+
+    /** A shard reads three clocks for each datagram that it sends. */
+    private static final ThreadLocal<Timespec> TIMESPEC = ThreadLocal.withInitial(Timespec::new);
+
     @Override
     IoHandlerFactory ioHandlers() {
         return EpollIoHandler.newFactory();
@@ -76,11 +84,11 @@ public final class ForeignCalls extends NativeCalls {
 
     @Override
     long nowUs(int clock) {
-        long[] timespec = new long[2];
-        if (read(clock, timespec) != 0) {
+        Timespec time = TIMESPEC.get();
+        if (read(clock, time.memory) != 0) {
             throw new IllegalStateException("this kernel has no clock " + clock);
         }
-        return timespec[0] * 1_000_000 + timespec[1] / 1_000;
+        return time.fields[0] * 1_000_000 + time.fields[1] / 1_000;
     }
 
     @Override
@@ -107,9 +115,9 @@ public final class ForeignCalls extends NativeCalls {
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 
-    private static int read(int clock, long[] timespec) {
+    private static int read(int clock, MemorySegment timespec) {
         try {
-            return (int) Linux.CLOCK_GETTIME.invokeExact(clock, MemorySegment.ofArray(timespec));
+            return (int) Linux.CLOCK_GETTIME.invokeExact(clock, timespec);
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }
