@@ -61,20 +61,26 @@ From [limits.md](../docs/limits.md) as it was in 0.7.0:
 - Two HLS encoders may lack or repeat moments at a takeover, if one lagged. A story counts as such if the main encoder is ever down or held up.
 - A segment is owed only once a publisher that nothing hindered could see it for 5 s. That covers the last one before a restart, and is wider than that.
 
-**Others, which no second reader has checked yet:**
+**Others,** each with its ground. A second reader [found](leads/testers-of-0.7.0.md#the-excuses-as-second-reader) two of the first set unsound and four too wide, and this is what is left of them:
 
 | Excuse | Ground |
 |---|---|
-| Watchers lose the past at a leap. In an MPD any new edition may be one, if an origin has failed or there are two publishers. | publishing.md |
-| Once an origin has failed, a new programme may begin, and newcomers may lack the past. The recording must still have it. | publishing.md |
-| A rendition that hangs or leaves the ladder gets 404. The recording may lack it only if that lasts into the last 6 s, or its host shuts down. | publishing.md |
+| Watchers lose the past at a leap, if an origin was away or had restarted since the channel last moved, or a past was being joined. | publishing.md |
+| A new programme may begin if the last index or a page was out of reach within 10 s. Newcomers may lack the past until 14 s have passed without a fault, or 44 s after a loss. The recording must have it. | publishing.md |
+| A rendition that has left the ladder gets 404, until 14 s without a fault after its return. One that hangs gets 404 only from a recording, which may lack it only if that lasts into the last 6 s, or its host shuts down. | publishing.md |
 | A listed segment whose file the encoder never had may get 404, or become a gap. | publishing.md lists a long past before it is read |
-| A sliding window's segments from before a publisher began to publish are not owed. | Deliberate in `LiveChannel.adopt`; **in no manual** |
 | A sliding HLS window that goes on at a later number needs no seam, if its segments have no timestamps. | Real ones have; most drawn ones do not |
 | An ad that goes on needs no seam, whichever airing or encoder its next segment is from. | The bytes are the same |
-| One encoder's segment is not owed if the other's of that or a later moment was given. | It was the other's turn |
-| 503 is allowed while a story runs, and a publisher may exit while it is starting. | players.md, publishing.md. The last look at a recording must not be refused. |
+| One encoder's segment is not owed if the next moment that was given is the other's, and was made before this one's publisher began. | It was the other's turn |
+| 503 needs a cause within 10 s: a fault of the home or of origins, or an index that promises files. A request for what is still being made may also fail after a fault of the source. A publisher may exit while it is starting. | players.md, publishing.md, low-latency.md |
 | `liveOrder` may list an absent key while a playlist has promised segments. | library.md, since 0.8.0 |
+
+A sliding window's segments from before a publisher began are owed like any others. That showed [a standby's loss](bugs/standby_skips_short_window.md) at once.
+Narrowing the 503s showed listed parts that are refused with no fault at all, in 19 of seeds 0 to 799.
+
+**Not granted:** that an MPD's growing segment which is never finished may give way to a later period. limits.md never said so, and its stories stay open.
+
+With parts, the drawn MPD announces a period of other media a segment ahead, as its `minimumUpdatePeriod` demands. One that is held up keeps its map, since nobody could know of a new one. A cue's period still comes late.
 
 ## What it sees
 

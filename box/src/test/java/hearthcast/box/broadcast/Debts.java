@@ -2,7 +2,7 @@ package hearthcast.box.broadcast;
 
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
@@ -28,12 +28,12 @@ final class Debts {
             if (!isPublishing || !isUnhindered) {
                 listedMs.clear();
             } else if (nowMs >= lookMs) {
+                excuses.onPublishing();
                 lookMs = nowMs + LOOK_EVERY_MS;
                 for (Shot shot : encoder.listed()) {
                     if (nowMs - listedMs.computeIfAbsent(shot, _ -> nowMs) >= OWED_AFTER_MS
-                            && shot.hasFile()
-                            && !excuses.isBacklog(shot, publishingMs)) {
-                        owed.add(shot);
+                            && shot.hasFile()) {
+                        owed.putIfAbsent(shot, publishingMs);
                     }
                 }
             }
@@ -42,7 +42,9 @@ final class Debts {
 
     private final Staging stage;
     private final Excuses excuses;
-    private final Set<Shot> owed = new LinkedHashSet<>();
+
+    /** Each with the time since when the first that owed it had been publishing. */
+    private final Map<Shot, Long> owed = new LinkedHashMap<>();
 
     Debts(Staging stage, Excuses excuses) {
         this.stage = stage;
@@ -60,9 +62,9 @@ final class Debts {
     /** @param given all that any player has had in this format */
     void requirePaid(Collection<Shot> given, boolean isMpd) {
         Set<String> moments = ProgrammeRules.momentsOf(given);
-        owed.stream()
+        owed.keySet().stream()
                 .filter(shot -> !moments.contains(ProgrammeRules.momentOf(shot)) && (!isMpd || FileRules.isNamed(shot)))
-                .filter(shot -> !excuses.mayNeverBeGiven(shot, given, isMpd))
+                .filter(shot -> !excuses.mayNeverBeGiven(shot, owed.get(shot), given, isMpd))
                 .findFirst()
                 .ifPresent(shot -> stage.breach("moment-missing", shot + (isMpd ? " in the MPD" : "")));
     }

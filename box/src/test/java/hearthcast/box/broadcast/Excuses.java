@@ -8,6 +8,9 @@ import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * All that the rules let pass, each with the page of the manual that allows it. journal/random-broadcasts.md has the reasons for
@@ -20,12 +23,53 @@ final class Excuses {
     /** So many of the newest segments are in no page. */
     private static final int UNPAGED_MS = 3 * Story.SEGMENT_MS;
 
+    /** A publisher that nothing has hindered for so long has joined what it lacked, and homes have its ladder. */
+    private static final int RECOVERY_MS = 7 * Story.SEGMENT_MS;
+
+    private static final int RETURN_MS = 30_000;
+
+    /** A gateway has given a request up so long after it came, and a publisher has acted on what it found. */
+    private static final int PATIENCE_MS = 10_000;
+
+    private static final Kind[] SOURCE_FAULTS = {
+        Kind.KILL, Kind.PAUSE, Kind.RESTART, Kind.SHUTDOWN, Kind.LAG, Kind.UNREADABLE, Kind.BLACKOUT, Kind.ABSENT,
+        Kind.STORES, Kind.CUT, Kind.CONTROL, Kind.LOSS
+    };
+    private static final Kind[] SUPPLY_FAULTS = {Kind.OUTAGE, Kind.REFUSALS, Kind.SHORTAGE, Kind.REBOOT};
+
     private final Staging stage;
     private final Story story;
+
+    /** When the last stretch of {@link #RECOVERY_MS} began in which all was well. */
+    private long calmFromMs = -1;
+
+    /** When an edition was last listed while the past was out of reach. */
+    private long blindMs = Long.MIN_VALUE;
+
+    /** The last edition whose publisher could not be sure of the numbers that players had seen. */
+    private int unsureEdition = -1;
 
     Excuses(Staging stage) {
         this.stage = stage;
         story = stage.story();
+    }
+
+    void onPublishing() {
+        if (stage.nowMs() < story.endMs() && !isRecent(RECOVERY_MS, SOURCE_FAULTS) && !isRecent(RECOVERY_MS, SUPPLY_FAULTS)) {
+            calmFromMs = stage.nowMs() - RECOVERY_MS;
+        }
+    }
+
+    void onListed(int edition) {
+        long sinceMs = stage.nowMs() - PATIENCE_MS;
+        blindMs = stage.origins().wasPastAwaySince(sinceMs) ? stage.nowMs() : blindMs;
+        if (stage.origins().haveFailedSince(Math.min(sinceMs, stage.origins().indexedBeforeMs(edition))) || mayLackPast()) {
+            unsureEdition = edition;
+        }
+    }
+
+    private boolean isRecent(int withinMs, Kind... kinds) {
+        return story.all(kinds).anyMatch(one -> one.atMs() <= stage.nowMs() && stage.nowMs() - one.untilMs() < withinMs);
     }
 
     /** limits.md: segments that only lost disks had are refused. {@code shot} is null for any other file, or if it is not known. */
@@ -42,7 +86,7 @@ final class Excuses {
 
     /** The same for one shot, or its own loss. A page can take only what was old enough to be in it. */
     boolean mayLeaveRecording(Shot shot) {
-        long endMs = (shot.moment + 1L) * Story.SEGMENT_MS;
+        long endMs = endMs(shot);
         return stage.origins().losses.stream().anyMatch(loss -> switch (SegmentKey.track(loss.key())) {
             case TrackLayout.INDEX_TRACK -> endMs <= loss.atMs() + Story.SEGMENT_MS;
             case TrackLayout.ASSET_TRACK, Track.KEYS -> endMs <= loss.atMs() - UNPAGED_MS;
@@ -62,45 +106,81 @@ final class Excuses {
                 && (story.has(Trait.SPARE_LAG) || story.has(Kind.LAG, Kind.UNREADABLE, Kind.RESTART));
     }
 
-    /** An encoder's shot is not owed for a time that the other one has covered, or that either excuse above takes. */
-    boolean mayNeverBeGiven(Shot shot, Collection<Shot> given, boolean isMpd) {
-        return mayLeaveRecording(shot)
-                || given.stream()
-                        .filter(other -> !other.encoder.equals(shot.encoder))
-                        .anyMatch(other -> other.moment >= shot.moment || mayLagAtTakeover(isMpd));
+    /**
+     * A shot is not owed if the other encoder had gone on from there before its own publisher began, or if either excuse above takes it.
+     *
+     * @param publishingMs since when the publisher that could see it was publishing
+     */
+    boolean mayNeverBeGiven(Shot shot, long publishingMs, Collection<Shot> given, boolean isMpd) {
+        List<Shot> next = nearest(shot, given, 1);
+        boolean isOthersTurn = next.stream()
+                .anyMatch(other -> !other.encoder.equals(shot.encoder) && endMs(other) <= publishingMs);
+        boolean isAtTakeover = Stream.concat(next.stream(), nearest(shot, given, -1).stream())
+                .anyMatch(other -> !other.encoder.equals(shot.encoder));
+        return mayLeaveRecording(shot) || isOthersTurn || (isAtTakeover && mayLagAtTakeover(isMpd));
     }
 
-    /** publishing.md: a publisher that cannot reach every origin may leap, and only later viewers get the past. */
+    /** Those of the first moment that has any, from this one's on in that direction. */
+    private static List<Shot> nearest(Shot shot, Collection<Shot> given, int direction) {
+        int steps = given.stream()
+                .map(other -> direction * (other.moment - shot.moment))
+                .filter(away -> away >= 0)
+                .min(Comparator.naturalOrder())
+                .orElse(0);
+        return given.stream().filter(other -> other.moment == shot.moment + direction * steps).toList();
+    }
+
+    private static long endMs(Shot shot) {
+        return (shot.moment + 1L) * Story.SEGMENT_MS;
+    }
+
+    /** publishing.md: a publisher that cannot reach every origin may leap, as does a join, and only later viewers get the past. */
     boolean mayHaveLeapt(boolean isMpd, long ahead, int sinceEdition) {
-        if (!isMpd) {
-            return ahead >= LEAST_LEAP;
-        }
-        boolean hasReason = stage.origins().haveFailed()
-                || story.has(Kind.CUT)
-                || story.all(Kind.START).count() > 1;
-        return hasReason && stage.control().isReplaced(sinceEdition);
+        return unsureEdition > sinceEdition && (isMpd || ahead >= LEAST_LEAP);
     }
 
-    /** publishing.md: one that cannot read the past begins a new programme, and joins the past to it later. */
-    boolean mayPastBeOutOfReach() {
-        return stage.origins().haveFailed();
+    /** publishing.md: one that cannot read the past begins a new programme. Ask after {@link #onListed}. */
+    boolean mayBeginAfresh() {
+        return blindMs == stage.nowMs();
     }
 
-    /** publishing.md: a recording leaves out a rendition that hangs, and a changed ladder is followed. */
+    /** The same page: it joins the past when the origins return, and waits for what they have lost of its index. */
+    boolean mayLackPast() {
+        return blindMs >= calmFromMs - (hasLostIndexOrPage() ? RETURN_MS : 0);
+    }
+
+    /** publishing.md: a changed ladder is followed. */
     boolean mayHaveLeftLadder(String urlOrRendition) {
-        String rendition = urlOrRendition.replace("hearthcast-auto-", "").substring(0, 2);
-        return rendition.matches("v[0-9]|au|su")
-                && story.all(Kind.ABSENT, Kind.LAG, Kind.UNREADABLE, Kind.RESTART)
-                        .anyMatch(
-                                one -> (one.kind() == Kind.ABSENT || one.namesRendition()) && one.concerns(rendition));
+        return story.all(Kind.ABSENT)
+                        .anyMatch(one -> concerns(one, urlOrRendition) && one.atMs() <= stage.nowMs() && one.untilMs() > calmFromMs);
     }
 
-    /** The same for a recording, which needs it to be so near the end. */
-    boolean mayHaveHungAtTheEnd(String rendition) {
+    /** players.md: what cannot be had in time is refused. A home that meets no fault can have all that origins hold. */
+    boolean maySupplyFail() {
+        return isRecent(PATIENCE_MS, SUPPLY_FAULTS);
+    }
+
+    /** publishing.md: a long window's older files are refused until they are read. */
+    boolean mayBeUnread() {
+        return stage.origins().hasPromisedSince(stage.nowMs() - PATIENCE_MS);
+    }
+
+    /** low-latency.md: a request for what is still being made fails if that does not come. */
+    boolean mayAwaitInVain() {
+        return story.has(Trait.PARTS) && isRecent(PATIENCE_MS, SOURCE_FAULTS);
+    }
+
+    /** publishing.md: a recording leaves out a rendition that hangs, unless it returns. */
+    boolean mayHaveHungAtTheEnd(String urlOrRendition) {
         return story.all(Kind.ABSENT, Kind.LAG, Kind.UNREADABLE, Kind.RESTART)
                 .filter(one -> one.kind() == Kind.ABSENT || one.namesRendition())
-                .anyMatch(one -> one.concerns(rendition)
+                .anyMatch(one -> concerns(one, urlOrRendition)
                         && (one.untilMs() + LAST_MOMENTS_MS >= story.endMs() || story.has(Kind.SHUTDOWN)));
+    }
+
+    private static boolean concerns(Incident incident, String urlOrRendition) {
+        String rendition = urlOrRendition.replace("hearthcast-auto-", "").substring(0, 2);
+        return rendition.matches("v[0-9]|au|su") && incident.concerns(rendition);
     }
 
     /** publishing.md: a long window's past is listed before it is read, so one that the encoder lacks is found out late. */
@@ -122,10 +202,5 @@ final class Excuses {
     /** An ad that goes on needs no seam, whichever airing or encoder each segment is from. */
     static boolean areOneAd(Shot before, Shot after) {
         return before.isAd && after.isAd && after.serial == before.serial + 1;
-    }
-
-    /** Whoever begins to publish a sliding window may go on at its edge. The manual does not say so. */
-    boolean isBacklog(Shot shot, long publishingMs) {
-        return !story.has(Trait.EVENT) && (shot.moment + 1L) * Story.SEGMENT_MS < publishingMs;
     }
 }

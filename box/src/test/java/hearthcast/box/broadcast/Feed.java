@@ -5,6 +5,7 @@ import hearthcast.box.broadcast.Incident.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One rendition of one encoder: what its shots are, and their files. Moment m is whole at 2 (m + 1) s, unless the feed is late. */
 final class Feed {
@@ -20,6 +21,9 @@ final class Feed {
 
     /** The one that has only so many parts yet, or null. */
     Shot growing;
+
+    /** The one after that, as far as an MPD has to tell of it. */
+    private Shot upcoming;
 
     int partsMade;
     boolean hasEnded;
@@ -73,7 +77,7 @@ final class Feed {
     }
 
     boolean isInLadder() {
-        return made.isEmpty() ? !isAbsent() : !made.getLast().isAbsent;
+        return made.isEmpty() ? !isAbsent(moment) : !made.getLast().isAbsent;
     }
 
     int run() {
@@ -93,7 +97,15 @@ final class Feed {
             resumesAt = nextNumber;
             hasEnded = incident.is(How.ENDING) && !made.isEmpty();
             growing = null;
+            upcoming = null;
         }
+    }
+
+    /** Those that are not whole yet, and begin a period with other media. A cue's period may be announced late. */
+    Stream<Shot> announced() {
+        return Stream.of(growing, upcoming)
+                .filter(shot -> shot != null && shot.beginsOtherMedia && !shot.isAbsent && shot.moment < untilMoment)
+                .filter(shot -> made.isEmpty() || shot.moment > made.getLast().moment);
     }
 
     /** It makes one more. */
@@ -138,6 +150,13 @@ final class Feed {
             singleBytes += shot.bytes.length();
         }
         shots.add(shot);
+        if (story.has(Trait.DASH) && story.has(Trait.PARTS)) {
+            upcoming = new Shot(encoder, name, run, moment + 1);
+            putInPlace(upcoming, shot);
+            if (upcoming.beginsOtherMedia) {
+                giveName(upcoming);
+            }
+        }
         return shot;
     }
 
@@ -156,20 +175,21 @@ final class Feed {
     }
 
     private void putInPlace(Shot shot, Shot last) {
-        int inAd = story.has(Trait.ADS) ? moment % story.of(Trait.ADS) - AD_FROM : -1;
+        int at = shot.moment;
+        int inAd = story.has(Trait.ADS) ? at % story.of(Trait.ADS) - AD_FROM : -1;
         shot.isAd = inAd == 0 || inAd == 1;
-        shot.number = number;
-        shot.serial = shot.isAd ? inAd : number;
+        shot.number = number + at - moment;
+        shot.serial = shot.isAd ? inAd : shot.number;
         shot.timelineFrom = timelineFrom;
-        shot.mediaMs = (shot.isAd ? inAd : moment - timelineFrom) * Story.SEGMENT_MS;
-        boolean hasNewMap = story.of(Trait.MAPS) == 2 && !shot.isAd && moment % MAP_LASTS == 0;
+        shot.mediaMs = (shot.isAd ? inAd : at - timelineFrom) * Story.SEGMENT_MS;
+        boolean hasNewMap = story.changesMaps() && !shot.isAd && at % MAP_LASTS == 0;
         shot.isBreak = last != null && (last.run != run || last.isAd != shot.isAd || hasNewMap);
         shot.breaks = last == null ? 0 : last.breaks + (shot.isBreak ? 1 : 0);
-        boolean isCue = story.recurs(Trait.CUES, moment) || !absences(moment).equals(absences(moment - 1));
-        shot.periodFrom = last == null || shot.isBreak || isCue ? moment : last.periodFrom;
-        shot.isAbsent = isAbsent();
-        int turn = moment + 3 * place;
-        boolean hasInput = story.during(Kind.BLACKOUT, (long) moment * Story.SEGMENT_MS)
+        shot.beginsOtherMedia = shot.isBreak || (last != null && !absences(at).equals(absences(at - 1)));
+        shot.periodFrom = last == null || shot.beginsOtherMedia || story.recurs(Trait.CUES, at) ? at : last.periodFrom;
+        shot.isAbsent = isAbsent(at);
+        int turn = at + 3 * place;
+        boolean hasInput = story.during(Kind.BLACKOUT, (long) at * Story.SEGMENT_MS)
                 .findAny()
                 .isEmpty();
         shot.isGap = !shot.isAd && !story.has(Trait.DASH) && (!hasInput || story.recurs(Trait.GAPS, turn));
@@ -177,8 +197,8 @@ final class Feed {
         shot.lostPart = story.recurs(Trait.LOST_PARTS, turn) ? 1 : -1;
     }
 
-    private boolean isAbsent() {
-        return place > 0 && absences(moment).stream().anyMatch(one -> one.concerns(name));
+    private boolean isAbsent(int at) {
+        return place > 0 && absences(at).stream().anyMatch(one -> one.concerns(name));
     }
 
     private List<Incident> absences(int at) {
@@ -191,7 +211,7 @@ final class Feed {
         shot.prefix = shot.isAd ? "ad-" + name + "-" : name + (story.has(Trait.UNIQUE) ? "-r" + run : "") + "-";
         shot.file = shot.prefix + shot.serial + shot.extension;
         if (shot.extension.equals(".m4s")) {
-            int era = story.of(Trait.MAPS) == 2 ? moment / MAP_LASTS : 0;
+            int era = story.changesMaps() ? shot.moment / MAP_LASTS : 0;
             String maker = story.of(Trait.MAPS) == 3 ? "" : " by " + (isShared() ? "both" : encoder) + run + " " + era;
             String map = shot.isAd ? "map of ad " + name : "map of " + name + maker;
             shot.mapFile = shot.isAd ? "ad-" + name + ".mp4" : name + suffix + "-init" + era + ".mp4";

@@ -3,8 +3,10 @@ package hearthcast.box.broadcast;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes a {@link DrawnEncoder}'s MPD. */
 final class MpdWriter {
@@ -15,9 +17,9 @@ final class MpdWriter {
     static String write(Story story, List<Feed> feeds, Map<Feed, List<Shot>> listed) {
         Feed lead = feeds.getFirst();
         int zero = lead.made.getFirst().timelineFrom;
-        Map<Integer, Map<String, String>> periods = new TreeMap<>();
+        NavigableMap<Integer, Map<String, String>> periods = new TreeMap<>();
         for (Feed feed : feeds) {
-            listed.getOrDefault(feed, List.of()).stream()
+            Stream.concat(listed.getOrDefault(feed, List.of()).stream(), feed.announced())
                     .collect(Collectors.groupingBy(shot -> shot.periodFrom))
                     .forEach((from, shots) -> periods.computeIfAbsent(from, _ -> new LinkedHashMap<>())
                             .merge(kindOf(story, feed), representation(story, feed, shots), String::concat));
@@ -33,8 +35,8 @@ final class MpdWriter {
         periods.forEach((from, sets) -> {
             // Without a timeline, only that tells of a hole before the next one.
             long moments =
-                    lead.made.stream().filter(shot -> shot.periodFrom == from).count();
-            boolean statesEnd = story.has(Trait.NO_TIMELINE) && from != lead.made.getLast().periodFrom;
+                    Stream.concat(lead.made.stream(), Stream.ofNullable(lead.growing)).filter(shot -> shot.periodFrom == from).count();
+            boolean statesEnd = story.has(Trait.NO_TIMELINE) && from < periods.lastKey();
             text.append("<Period id='p" + (from - zero) + "' start='PT" + 2 * (from - zero) + "S'")
                     .append(statesEnd ? " duration='PT" + 2 * moments + "S'>\n" : ">\n");
             sets.forEach((kind, inner) -> text.append("<AdaptationSet " + kind + ">" + inner + "</AdaptationSet>\n"));
@@ -54,10 +56,12 @@ final class MpdWriter {
     private static String representation(Story story, Feed feed, List<Shot> shots) {
         Shot first = shots.getFirst();
         int slid = first.moment - first.periodFrom;
+        int whole = shots.size() - (feed.announced().anyMatch(shots::contains) ? 1 : 0);
         String segments = story.has(Trait.NO_TIMELINE)
                 ? " startNumber='" + (first.serial - slid) + "' duration='2000'>"
-                : " startNumber='" + first.serial + "'><SegmentTimeline><S t='" + first.mediaMs + "' d='2000' r='"
-                        + (shots.size() - 1) + "'/></SegmentTimeline>";
+                : " startNumber='" + first.serial + "'><SegmentTimeline>"
+                        + (whole == 0 ? "" : "<S t='" + first.mediaMs + "' d='2000' r='" + (whole - 1) + "'/>")
+                        + "</SegmentTimeline>";
         return "<Representation id='" + feed.name + "' bandwidth='" + feed.kbps + "000'>"
                 + "<SegmentTemplate timescale='1000'"
                 + " presentationTimeOffset='" + (first.mediaMs - slid * Story.SEGMENT_MS) + "'"

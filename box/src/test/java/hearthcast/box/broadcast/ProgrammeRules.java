@@ -77,11 +77,12 @@ final class ProgrammeRules {
         if (before != null && before.id() == title.id()) {
             return;
         }
+        excuses.onListed(title.id());
         boolean isNew = before == null || before.programme() != title.programme();
         stage.log("edition " + title.id() + (isNew ? ", a new programme" : ""));
         if (before == null && processStartMs < unpublishedMs) {
             stage.breach("unpublish-undone", "by a publisher that began at " + processStartMs);
-        } else if (before != null && isNew && !hasEnded(before) && !excuses.mayPastBeOutOfReach()) {
+        } else if (before != null && isNew && !hasEnded(before) && !excuses.mayBeginAfresh()) {
             stage.breach("programme-broken", "by edition " + title.id());
         } else if (before != null && isNew && hasEnded(before) && isAnotherOccasion(encoder)) {
             occasions.add(new Occasion());
@@ -121,7 +122,7 @@ final class ProgrammeRules {
             Occasion occasion = byProgramme.get(newcomer.programme());
             Set<Shot> given = occasion.given.get(newcomer.isMpd);
             newcomer.shown().stream().filter(given::contains).forEach(occasion.recorded.get(newcomer.isMpd)::add);
-        } else if (stage.story().has(Trait.EVENT) && !newcomer.isMpd && !excuses.mayPastBeOutOfReach()) {
+        } else if (stage.story().has(Trait.EVENT) && !newcomer.isMpd && !excuses.mayLackPast()) {
             Set<String> renditions = newcomer.lastListings().keySet();
             requireAll(
                     "newcomer-lacks-past",

@@ -22,6 +22,9 @@ final class Shot {
     long breaks;
 
     boolean isBreak;
+    /** It is a break, or the ladder changes with it. */
+    boolean beginsOtherMedia;
+
     boolean isAd;
     boolean isGap;
     boolean isLost;

@@ -14,12 +14,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** The two keepers of every edition, with their faults and their repair, and the publishers' spools. */
 final class StagedOrigins {
     private static final int REPAIR_EVERY_MS = 4000;
+    private static final long NEVER = Long.MIN_VALUE;
     private static final int OLD_DISK_MS = 20_000;
 
     /** A loss of media takes so many of each track's oldest. */
@@ -40,7 +43,15 @@ final class StagedOrigins {
     /** By rendition, the newest sequence number that schedulers have heard of. */
     private final Map<Integer, Integer> edges = new HashMap<>();
 
-    private boolean haveFailed;
+    /** By edition, when its last index was stored. */
+    private final NavigableMap<Integer, Long> indexedMs = new TreeMap<>();
+
+    /** When one was last away or lost anything, when an edition's last index or a page was, and when an index last promised files. */
+    private long failedMs = NEVER;
+
+    private long pastAwayMs = NEVER;
+    private long promisedMs = NEVER;
+    private boolean isPromising;
 
     StagedOrigins(Story story) {
         this.story = story;
@@ -62,9 +73,27 @@ final class StagedOrigins {
         return all.stream().allMatch(origin -> origin.isInReach);
     }
 
-    /** Whether one has been away or lost anything, so far. */
-    boolean haveFailed() {
-        return haveFailed;
+    boolean haveFailedSince(long ms) {
+        return failedMs >= ms;
+    }
+
+    boolean wasPastAwaySince(long ms) {
+        return pastAwayMs >= ms;
+    }
+
+    boolean hasPromisedSince(long ms) {
+        return isPromising || promisedMs >= ms;
+    }
+
+    /** When an edition before this one last got an index. */
+    long indexedBeforeMs(int edition) {
+        return indexedMs.headMap(edition).values().stream().reduce(0L, Math::max);
+    }
+
+    void onIndexed(int edition, long nowMs) {
+        indexedMs.put(edition, nowMs);
+        promisedMs = isPromising ? nowMs : promisedMs;
+        isPromising = !lastIndex(edition).promising().isEmpty();
     }
 
     /** Null if none of these has it. */
@@ -120,20 +149,37 @@ final class StagedOrigins {
         for (StagedOrigin origin : all) {
             How other = all.indexOf(origin) == 0 ? How.SECOND : How.FIRST;
             origin.isInReach = story.during(Kind.OUTAGE, nowMs).allMatch(outage -> outage.is(other));
-            haveFailed |= !origin.isInReach;
+            failedMs = origin.isInReach ? failedMs : nowMs;
             for (Incident outage : story.incidents()) {
                 if (outage.kind() == Kind.OUTAGE && outage.atMs() == nowMs && !outage.is(other)) {
                     onOutage(origin, outage);
                 }
             }
         }
-        if (haveFailed && nowMs % REPAIR_EVERY_MS == 0 && areAllInReach()) {
+        if (failedMs != NEVER && isPastAway()) {
+            pastAwayMs = nowMs;
+        }
+        if (failedMs != NEVER && nowMs % REPAIR_EVERY_MS == 0 && areAllInReach()) {
             for (StagedOrigin from : all) {
                 for (long key : List.copyOf(from.keys())) {
                     all.forEach(to -> to.store(key, from.read(key), nowMs));
                 }
             }
         }
+    }
+
+    private boolean isPastAway() {
+        List<StagedOrigin> inReach = inReach();
+        return indexedMs.keySet().stream()
+                .flatMap(edition -> Stream.concat(
+                        onTrack(edition, TrackLayout.INDEX_TRACK).reversed().stream().limit(1),
+                        onTrack(edition, TrackLayout.ASSET_TRACK).stream()))
+                .anyMatch(key -> read(inReach, key) == null);
+    }
+
+    private NavigableSet<Long> onTrack(int edition, int track) {
+        long first = SegmentKey.of(edition, track, 0);
+        return confirmed.navigableKeySet().subSet(first, true, SegmentKey.whole(first), true);
     }
 
     private void onOutage(StagedOrigin origin, Incident outage) {
@@ -159,7 +205,7 @@ final class StagedOrigins {
 
     /** A spool does not count, since its host may never publish again. */
     private void noteLosses(long nowMs) {
-        haveFailed = true;
+        failedMs = nowMs;
         confirmed.forEach((key, content) -> {
             boolean isOutdated = SegmentKey.track(key) == Track.DELTAS
                     || (SegmentKey.track(key) == TrackLayout.INDEX_TRACK

@@ -124,10 +124,11 @@ final class StagedPlayer {
         List<String> names = List.copyOf(urls.keySet());
         for (String name :
                 habits.contains(How.SWITCHES) ? List.of(names.get(turns / TURNS_PER_HABIT % names.size())) : names) {
-            Answer answer = line.get(urls.get(name) + (listings.isEmpty() ? awaiting(name) : ""), "");
+            String url = urls.get(name) + (listings.isEmpty() ? awaiting(name) : "");
+            Answer answer = line.get(url, "");
             String text = ignoresLocation() && rules.isOutdated()
                     ? null
-                    : rules.onManifest(line.agent, urls.get(name), answer);
+                    : rules.onManifest(line.agent, url, answer);
             try {
                 if (text != null && isMpd()) {
                     listings.putAll(new MpdSight(text).listings);

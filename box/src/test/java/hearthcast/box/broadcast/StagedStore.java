@@ -97,6 +97,9 @@ final class StagedStore implements EditionStore {
                 spool.put(key, segment.getValue());
             }
             origins.onPublished(key);
+            if (SegmentKey.track(key) == TrackLayout.INDEX_TRACK) {
+                origins.onIndexed(SegmentKey.title(key), stage.nowMs());
+            }
         }
     }
 

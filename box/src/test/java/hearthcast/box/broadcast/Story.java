@@ -88,6 +88,12 @@ record Story(Map<Trait, Integer> traits, List<Incident> incidents) {
         return has(Trait.BOXES) || has(Trait.PARTS);
     }
 
+    /** An MPD that offers segments before it lists them has to announce a new map in time, which one that is held up cannot. */
+    boolean changesMaps() {
+        boolean offersAhead = has(Trait.DASH) && (has(Trait.NO_TIMELINE) || has(Trait.PARTS));
+        return of(Trait.MAPS) == 2 && !(offersAhead && has(Kind.LAG));
+    }
+
     /** For a trait that an MPD could not state. */
     int inHls(Trait trait) {
         return has(Trait.DASH) ? 0 : of(trait);

@@ -88,16 +88,20 @@ final class ViewerRules {
 
     /** Its text, or null. */
     String onManifest(String agent, String url, Answer answer) {
-        stage.show(agent + " " + url, answer.status() + "\n" + answer.body());
+        stage.show(agent + " " + url.replaceFirst("&_HLS_msn.*", ""), answer.status() + "\n" + answer.body());
         if (answer.status() == 200 || answer.status() == 206) {
             return answer.body();
-        } else if (answer.status() == 404 && (isOutdated() || excuses.mayHaveLeftLadder(url))) {
+        } else if (answer.status() == 404 && (isOutdated() || mayHaveLeft(url))) {
             isOver = true;
-        } else if (!mayBeRefused(answer, null)) {
+        } else if (!mayBeRefused(answer, null, url.contains("_HLS_msn"))) {
             stage.breach(
                     "manifest-" + answer.status(), url + ": " + answer.body().strip());
         }
         return null;
+    }
+
+    private boolean mayHaveLeft(String url) {
+        return excuses.mayHaveLeftLadder(url) || (programmes.hasEnded() && excuses.mayHaveHungAtTheEnd(url));
     }
 
     /** A period keeps the representations that it has had. */
@@ -196,15 +200,18 @@ final class ViewerRules {
         }
         boolean hasLeft = !stage.story().has(Trait.EVENT) && stage.nowMs() - listedMs.get(name) > STAYS_MS;
         boolean mayBeDenied = answer.status() == 404 && (hasLeft || isOutdated() || excuses.mayNeverCome(shot, kind));
-        if (!mayBeDenied && !mayBeRefused(answer, shot)) {
+        if (!mayBeDenied && !mayBeRefused(answer, shot, isMpd || kind.endsWith("part"))) {
             stage.breach(
                     kind + "-" + answer.status(), what + ": " + answer.body().strip());
         }
         return false;
     }
 
-    private boolean mayBeRefused(Answer answer, Shot shot) {
-        return (answer.status() == 503 || answer.equals(Answer.DROPPED))
-                && (role != Role.LAST_INSPECTOR || excuses.mayBeLostWithDisks(shot));
+    /** @param mayWait whether such a request can be for what is not whole yet */
+    private boolean mayBeRefused(Answer answer, Shot shot, boolean mayWait) {
+        boolean hasCause = excuses.mayBeLostWithDisks(shot)
+                || (role != Role.LAST_INSPECTOR && excuses.mayBeUnread())
+                || (isInHome() && (excuses.maySupplyFail() || (mayWait && excuses.mayAwaitInVain())));
+        return (answer.status() == 503 || answer.equals(Answer.DROPPED)) && hasCause;
     }
 }

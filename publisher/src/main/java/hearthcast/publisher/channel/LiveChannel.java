@@ -819,16 +819,10 @@ public final class LiveChannel {
         Leap leap = leaps
                 ? new Leap(env.calendar(), index, ageMs, stored == null && isPastLost(index, watched.id()))
                 : null;
-        // A short window's players are better off at the edge.
-        long missedMs = LiveStream.hasLongPast(index, 2 * RETURN_MS)
-                ? ageMs
-                : Math.min(
-                        ageMs,
-                        quietMs(watched.tracks().get(TrackLayout.INDEX_TRACK).segmentMs()));
         stream.adopt(
                 destination,
                 watched,
-                new Adoption(index, missedMs, env.calendar().millis(), leap),
+                new Adoption(index, ageMs, env.calendar().millis(), leap),
                 newest,
                 nowMs);
         adopted = true;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Where a publisher carries another's programme on from.
  *
  * @param index the other's last, as far as this publisher can see
- * @param missedMs how long ago its newest segment was made, or less if players are to go on near the edge
+ * @param missedMs how long ago its newest segment was made
  * @param atMs when that was so, by the calendar. A playlist is adopted only once its top can be read.
  * @param leap if players may have had later indexes
  */
