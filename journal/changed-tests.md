@@ -388,3 +388,20 @@ The two cases were adapted since the originals count gaps, which an unread past 
 
 `OperationsTest` waited for a revoked box's datagrams to be refused. A box that hears of its revocation now falls silent, so that became a race, and failed once in CI.
 The test now sends a greeting with the box's key itself. It must be answered before `revoke`, and by no scheduler afterwards, and the counter must still rise.
+
+### From e180c9a3 to d2a98ef7
+
+A model that wrote none of these changes read them.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `OperationsTest`, the revocation | As strict | The old assertions stay. Every scheduler must also ignore the key as soon as `revoke` returns. Only the first is shown to answer it beforehand, so the other's silence proves less. |
+| `ChannelPlayerTest`, three playlists after a takeover | As strict; new behaviour | They expect number 0 where they had 2, since a window that has never slid now keeps its start. The match is as exact, and a restart at 0 would lack the discontinuity. |
+| `PublishedPartsTest` | As strict | Three tests were added. The origins now tell the time, as real ones have since 0.7.0; no assertion or input changed. |
+| `FallbackTest` | Stricter | Nothing of 0.7.0's changed. The new test went from one proxy's header to ten kinds of request. |
+| `InquiryDeskTest`, a trial's size | Looser, for a fix; as strict with its new test | The first answer had to be of full size, and now some answer has to be. A short one is allowed only while the share is used up, which the new test shows, with the return to full size. Neither test would notice short answers now and then with room to spare. |
+
+Changed since, and yet to have a second reader:
+
+- `LostPastTest.butNotToAnEncoderThatHasFinished` is about a page that may only be out of reach, but had every keeper answer. One is now away, with the same assertions. With all answering the page is [salvaged](bugs/page_lost_after_the_end.md), and `KeptRecordingTest` requires that a shorter listing still replaces nothing.
+- `moments=14 rungs=1 parts=1 gaps=14 start@0` left the stories that hold, since the narrower oracle sees a 503 in it.

@@ -40,6 +40,8 @@ The same absence had a smaller loss, which no list had. A publisher leapt from a
 Such a leap now notes a prologue too. The seam is then after the segments that both indexes have, by their checksums, or at the end of the MPD's hole. Most often the keeper has nothing more.
 So it waits for every keeper, but the publisher does not stay for that after the end, or each site that is lost would hold up an exit. A rerun joins it.
 
+An index can await a whole past and, behind it, the moments before one leap. The whole past [goes first](bugs/leap_behind_awaited_past.md).
+
 ## On real processes
 
 `absent_origins_cut_off_the_past`, with five origins, of which the three keepers were killed with the publisher and its encoder. On a machine at three times its capacity, the next publisher was on air in 17 s.

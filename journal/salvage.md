@@ -25,4 +25,4 @@ That text may also have changed the key or the map. A key or map that no remaini
 ## What is left
 
 - A discontinuity in a lost text is lost with it.
-- A recording that loses a page after its end gets it back only from boxes, at a rerun. Until then, a lost text costs its whole manifest.
+- A recording that loses a page after its end is [salvaged](bugs/page_lost_after_the_end.md) only by a rerun. Until then, a lost text costs its whole manifest.

@@ -31,8 +31,7 @@ final class Debts {
                 excuses.onPublishing();
                 lookMs = nowMs + LOOK_EVERY_MS;
                 for (Shot shot : encoder.listed()) {
-                    if (nowMs - listedMs.computeIfAbsent(shot, _ -> nowMs) >= OWED_AFTER_MS
-                            && shot.hasFile()) {
+                    if (nowMs - listedMs.computeIfAbsent(shot, _ -> nowMs) >= OWED_AFTER_MS && shot.hasFile()) {
                         owed.putIfAbsent(shot, publishingMs);
                     }
                 }

@@ -32,8 +32,18 @@ final class Excuses {
     private static final int PATIENCE_MS = 10_000;
 
     private static final Kind[] SOURCE_FAULTS = {
-        Kind.KILL, Kind.PAUSE, Kind.RESTART, Kind.SHUTDOWN, Kind.LAG, Kind.UNREADABLE, Kind.BLACKOUT, Kind.ABSENT,
-        Kind.STORES, Kind.CUT, Kind.CONTROL, Kind.LOSS
+        Kind.KILL,
+        Kind.PAUSE,
+        Kind.RESTART,
+        Kind.SHUTDOWN,
+        Kind.LAG,
+        Kind.UNREADABLE,
+        Kind.BLACKOUT,
+        Kind.ABSENT,
+        Kind.STORES,
+        Kind.CUT,
+        Kind.CONTROL,
+        Kind.LOSS
     };
     private static final Kind[] SUPPLY_FAULTS = {Kind.OUTAGE, Kind.REFUSALS, Kind.SHORTAGE, Kind.REBOOT};
 
@@ -55,7 +65,9 @@ final class Excuses {
     }
 
     void onPublishing() {
-        if (stage.nowMs() < story.endMs() && !isRecent(RECOVERY_MS, SOURCE_FAULTS) && !isRecent(RECOVERY_MS, SUPPLY_FAULTS)) {
+        if (stage.nowMs() < story.endMs()
+                && !isRecent(RECOVERY_MS, SOURCE_FAULTS)
+                && !isRecent(RECOVERY_MS, SUPPLY_FAULTS)) {
             calmFromMs = stage.nowMs() - RECOVERY_MS;
         }
     }
@@ -63,13 +75,15 @@ final class Excuses {
     void onListed(int edition) {
         long sinceMs = stage.nowMs() - PATIENCE_MS;
         blindMs = stage.origins().wasPastAwaySince(sinceMs) ? stage.nowMs() : blindMs;
-        if (stage.origins().haveFailedSince(Math.min(sinceMs, stage.origins().indexedBeforeMs(edition))) || mayLackPast()) {
+        if (stage.origins().haveFailedSince(Math.min(sinceMs, stage.origins().indexedBeforeMs(edition)))
+                || mayLackPast()) {
             unsureEdition = edition;
         }
     }
 
     private boolean isRecent(int withinMs, Kind... kinds) {
-        return story.all(kinds).anyMatch(one -> one.atMs() <= stage.nowMs() && stage.nowMs() - one.untilMs() < withinMs);
+        return story.all(kinds)
+                .anyMatch(one -> one.atMs() <= stage.nowMs() && stage.nowMs() - one.untilMs() < withinMs);
     }
 
     /** limits.md: segments that only lost disks had are refused. {@code shot} is null for any other file, or if it is not known. */
@@ -113,8 +127,8 @@ final class Excuses {
      */
     boolean mayNeverBeGiven(Shot shot, long publishingMs, Collection<Shot> given, boolean isMpd) {
         List<Shot> next = nearest(shot, given, 1);
-        boolean isOthersTurn = next.stream()
-                .anyMatch(other -> !other.encoder.equals(shot.encoder) && endMs(other) <= publishingMs);
+        boolean isOthersTurn =
+                next.stream().anyMatch(other -> !other.encoder.equals(shot.encoder) && endMs(other) <= publishingMs);
         boolean isAtTakeover = Stream.concat(next.stream(), nearest(shot, given, -1).stream())
                 .anyMatch(other -> !other.encoder.equals(shot.encoder));
         return mayLeaveRecording(shot) || isOthersTurn || (isAtTakeover && mayLagAtTakeover(isMpd));
@@ -127,7 +141,9 @@ final class Excuses {
                 .filter(away -> away >= 0)
                 .min(Comparator.naturalOrder())
                 .orElse(0);
-        return given.stream().filter(other -> other.moment == shot.moment + direction * steps).toList();
+        return given.stream()
+                .filter(other -> other.moment == shot.moment + direction * steps)
+                .toList();
     }
 
     private static long endMs(Shot shot) {
@@ -152,7 +168,8 @@ final class Excuses {
     /** publishing.md: a changed ladder is followed. */
     boolean mayHaveLeftLadder(String urlOrRendition) {
         return story.all(Kind.ABSENT)
-                        .anyMatch(one -> concerns(one, urlOrRendition) && one.atMs() <= stage.nowMs() && one.untilMs() > calmFromMs);
+                .anyMatch(one ->
+                        concerns(one, urlOrRendition) && one.atMs() <= stage.nowMs() && one.untilMs() > calmFromMs);
     }
 
     /** players.md: what cannot be had in time is refused. A home that meets no fault can have all that origins hold. */

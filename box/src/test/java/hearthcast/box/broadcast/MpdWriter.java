@@ -34,8 +34,9 @@ final class MpdWriter {
                 .append(" timeShiftBufferDepth='PT" + Math.min(DAY_S, 2L * story.window()) + "S'>\n");
         periods.forEach((from, sets) -> {
             // Without a timeline, only that tells of a hole before the next one.
-            long moments =
-                    Stream.concat(lead.made.stream(), Stream.ofNullable(lead.growing)).filter(shot -> shot.periodFrom == from).count();
+            long moments = Stream.concat(lead.made.stream(), Stream.ofNullable(lead.growing))
+                    .filter(shot -> shot.periodFrom == from)
+                    .count();
             boolean statesEnd = story.has(Trait.NO_TIMELINE) && from < periods.lastKey();
             text.append("<Period id='p" + (from - zero) + "' start='PT" + 2 * (from - zero) + "S'")
                     .append(statesEnd ? " duration='PT" + 2 * moments + "S'>\n" : ">\n");

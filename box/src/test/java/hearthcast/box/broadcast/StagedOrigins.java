@@ -172,7 +172,8 @@ final class StagedOrigins {
         List<StagedOrigin> inReach = inReach();
         return indexedMs.keySet().stream()
                 .flatMap(edition -> Stream.concat(
-                        onTrack(edition, TrackLayout.INDEX_TRACK).reversed().stream().limit(1),
+                        onTrack(edition, TrackLayout.INDEX_TRACK).reversed().stream()
+                                .limit(1),
                         onTrack(edition, TrackLayout.ASSET_TRACK).stream()))
                 .anyMatch(key -> read(inReach, key) == null);
     }

@@ -126,9 +126,7 @@ final class StagedPlayer {
                 habits.contains(How.SWITCHES) ? List.of(names.get(turns / TURNS_PER_HABIT % names.size())) : names) {
             String url = urls.get(name) + (listings.isEmpty() ? awaiting(name) : "");
             Answer answer = line.get(url, "");
-            String text = ignoresLocation() && rules.isOutdated()
-                    ? null
-                    : rules.onManifest(line.agent, url, answer);
+            String text = ignoresLocation() && rules.isOutdated() ? null : rules.onManifest(line.agent, url, answer);
             try {
                 if (text != null && isMpd()) {
                     listings.putAll(new MpdSight(text).listings);

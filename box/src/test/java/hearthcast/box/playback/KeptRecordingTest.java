@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever publishers come later, and whatever origins lack, a recording keeps all that can still be had of it. */
 class KeptRecordingTest extends ChannelStage {
@@ -88,6 +88,27 @@ class KeptRecordingTest extends ChannelStage {
         assertThat(catchThrowableOfType(BadInput.class, () -> pass(20_000)) != null)
                 .isEqualTo(stays);
         assertThat(contents()).isEqualTo(stays ? made("a", 0, 10) : made("b", 0, 1));
+    }
+
+    @Test
+    void orWhileAPastWasThatHasBeenJoinedToIt() throws Exception {
+        cluster.onAirByEdition.put(0, START.toEpochMilli());
+        air(10);
+        running.clear();
+        hideAllBut(Set.of(), false);
+        cluster.onAirSinceMs = START.toEpochMilli() + nowMs;
+        encoder.restart("c", 20);
+        air(4);
+        cluster.isOutOfSight = null;
+        encode(4, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        stopTheSpareAt(5);
+
+        publisher(spare, false);
+
+        assertThatThrownBy(() -> pass(20_000)).isInstanceOf(BadInput.class);
+        assertThat(contents()).containsAll(made("a", 0, 10)).containsAll(made("c", 0, 5));
     }
 
     /** Each rerun lists a new programme, which control dates from then. */
@@ -340,15 +361,15 @@ class KeptRecordingTest extends ChannelStage {
         assertThat(contents()).containsSubsequence(all);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "an index awaits one edition, and a whole past comes first",
-            withExceptions = AssertionError.class)
-    void andThoseBeforeALeapWhileAWholePastIsAwaited() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"top.m3u8,-1", "top.m3u8,0", "top.m3u8,1", "top.mpd,-1", "top.mpd,0", "top.mpd,1"})
+    void andThoseBeforeALeapWhileAWholePastIsAwaited(String manifest, int lastToReturn) throws Exception {
+        entry = manifest;
         air(6);
         running.clear();
         hideAllBut(Set.of(), false);
         encoder = spare;
+        encoder.restart("b", 12);
         air(6);
         Set<Long> copied = Set.copyOf(cluster.stored.keySet());
         for (int segment = 6; segment < 10; segment++) {
@@ -357,36 +378,68 @@ class KeptRecordingTest extends ChannelStage {
         running.clear();
         cluster.isOutOfSight =
                 key -> SegmentKey.title(key) == 0 || (SegmentKey.title(key) == 1 && !copied.contains(key));
-        encoder = new ScriptedEncoder(folder.resolve("c"), "c");
+        encoder = new ScriptedEncoder(folder.resolve("c"), "");
+        encoder.restart("c", 32);
         encoder.ladder(HIGH, LOW);
         encoder.window = 1000;
         encoder.isEvent = true;
         air(4);
 
+        LongPredicate wasAway = cluster.isOutOfSight;
+        cluster.isOutOfSight = lastToReturn < 0 ? null : wasAway.and(key -> SegmentKey.title(key) == lastToReturn);
+        for (int segment = 4; segment < 30; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        if (lastToReturn == 1) {
+            int edition = cluster.current("tv").id();
+            assertThat(newestIndex(edition).keys(edition))
+                    .as("the whole past does not wait")
+                    .contains(SegmentKey.of(0, TrackLayout.FIRST_MEDIA_TRACK, 5));
+        }
         cluster.isOutOfSight = null;
-        for (int segment = 4; segment < 20; segment++) {
+        for (int segment = 30; segment < 45; segment++) {
             encode(segment, HIGH, LOW);
         }
 
-        assertThat(contents()).containsAll(made("a", 0, 6)).containsAll(made("b", 0, 10));
+        assertThat(contents())
+                .isEqualTo(Stream.of(made("a", 0, 6), made("b", 0, 10), made("c", 0, 45))
+                        .flatMap(List::stream)
+                        .toList());
     }
 
-    @Test
-    @ExpectedToFail(value = "only a past that is joined is salvaged", withExceptions = AssertionError.class)
-    void aPageThatIsLostAfterTheEndCostsOnlyItsOwnSegments() throws Exception {
+    /** It costs nothing if the encoder still has them. */
+    @ParameterizedTest
+    @CsvSource({
+        "top.m3u8,text,true",
+        "top.m3u8,text,false",
+        "top.m3u8,files,false",
+        "top.mpd,files,true",
+        "top.mpd,files,false"
+    })
+    void aPageThatIsLostAfterTheEndCostsOnlyItsOwnSegments(String manifest, String kind, boolean encoderHasAll)
+            throws Exception {
+        entry = manifest;
         ScopedValue.where(PageSizes.BOUND, SMALL).call(() -> {
             air(60);
             encoder.end(HIGH, LOW);
             pass(10_000);
             running.clear();
-            cluster.stored.remove(pageOfMoment("text", 30));
+            cluster.stored.remove(pageOfMoment(kind, 30));
+            if (!encoderHasAll) {
+                encoder.window = 5;
+                encoder.isEvent = false;
+                encoder.end(HIGH, LOW);
+            }
 
-            publisher(encoder, false);
+            LiveChannel rerun = publisher(encoder, false);
             assertThatNoException().isThrownBy(() -> pass(60_000));
+            assertThat(states).containsEntry(rerun, State.ENDED);
             return null;
         });
 
-        assertThat(contents()).contains("a 900 0", "a 900 59");
+        assertThat(contents())
+                .containsAll(made("a", 0, encoderHasAll ? 60 : 15))
+                .containsAll(made("a", 45, 60));
     }
 
     @Test

@@ -108,6 +108,7 @@ class LostPastTest extends ChannelStage {
     @Test
     void butNotToAnEncoderThatHasFinished() throws Exception {
         recordAndLoseThePages();
+        cluster.isOutOfSight = _ -> false;
 
         publisher(encoder, false);
 

@@ -3,10 +3,13 @@ package hearthcast.publisher.channel;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.upload.Destination;
+import hearthcast.publisher.upload.EditionPart;
 import hearthcast.publisher.upload.Superseded;
 import hearthcast.server.control.Predecessor;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +77,20 @@ record ListingGate(Destination destination, String name) {
         } else {
             destination.catalogue().list(next, after);
         }
+    }
+
+    /** Gives a channel that nobody publishes another index of the same segments, in a new edition. */
+    void relist(Title ended, TitleIndex whole, long nowMs) throws IOException {
+        int edition = destination.catalogue().beginTakeover(name);
+        LiveFiles files = new LiveFiles();
+        TitleIndex head = new Pager(files).head(whole.inheritedFrom(ended.id()), edition, nowMs);
+        List<List<EditionPart>> batches = new ArrayList<>(EditionPart.batches(files.takeUnsent()));
+        batches.add(new LiveIndexes().write(head, 0, nowMs));
+        for (List<EditionPart> batch : batches) {
+            destination.store().putUnlisted(EditionPart.read(edition, batch));
+        }
+        Title next = new Title(edition, name, ended.tracks(), true, 0, 0).withProgramme(ended.programme());
+        list(next, next.tracks(), new Predecessor(ended.id()), Ground.CONTAINS_RECORDING);
     }
 
     /** Segments stay under their own edition's keys, and homes refuse those of a track that its entry lacks. */

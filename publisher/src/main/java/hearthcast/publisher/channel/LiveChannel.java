@@ -820,11 +820,7 @@ public final class LiveChannel {
                 ? new Leap(env.calendar(), index, ageMs, stored == null && isPastLost(index, watched.id()))
                 : null;
         stream.adopt(
-                destination,
-                watched,
-                new Adoption(index, ageMs, env.calendar().millis(), leap),
-                newest,
-                nowMs);
+                destination, watched, new Adoption(index, ageMs, env.calendar().millis(), leap), newest, nowMs);
         adopted = true;
         return true;
     }

@@ -59,6 +59,9 @@ final class LiveStart {
 
     private @Nullable Restoration restoration;
     private boolean hasRestoredPages;
+    /** When pages that every keeper lacks are given up. */
+    private long salvageMs = Long.MAX_VALUE;
+
     private @Nullable Boolean ranBeside;
 
     /** The recording that it has repeated, once the encoder turns out to have all of that and more. */
@@ -110,10 +113,11 @@ final class LiveStart {
             Restoration tried = restore(last, nowMs);
             if (tried.isBusy()) {
                 return true;
-            } else if (!tried.hasRestored() || hasRestoredPages) {
-                throw doubt;
+            } else if (tried.hasRestored() && !hasRestoredPages) {
+                hasRestoredPages = true;
+            } else if (!salvage(last, doubt, nowMs)) {
+                return true;
             }
-            hasRestoredPages = true;
             startOver();
             return false;
         }
@@ -126,6 +130,32 @@ final class LiveStart {
             stream = streams.get().awaiting(lacking == null ? null : lacking.prologue());
         }
         return repeats;
+    }
+
+    /**
+     * Lists what is left of a recording whose pages no keeper or box has, and tells whether that is settled. A keeper that has just
+     * returned gets time to have its copies back.
+     */
+    private boolean salvage(Recording last, IOException why, long nowMs) throws IOException {
+        if (!(why.getCause() instanceof Pager.Missing) || !destination.fence().areKeepersInReach(last.edition())) {
+            throw why;
+        }
+        salvageMs = Math.min(salvageMs, nowMs + LiveChannel.RETURN_MS);
+        if (nowMs < salvageMs) {
+            return false;
+        }
+        Title title = destination.catalogue().currentNow(name);
+        PageCache.Packed left =
+                new PageCache().read(destination, destination.store().newest(last.edition()));
+        if (title != null && title.id() == last.edition() && left != null && !left.isWhole()) {
+            try {
+                gate.relist(title, left.index(), nowMs);
+                notices.accept("Origins have lost a part of the index of " + name + ", whose segments are left out");
+            } catch (Superseded _) {
+                // Another publisher was first.
+            }
+        }
+        return true;
     }
 
     /** Once all that a finished encoder lists has been read. Tells whether the recording stays. */
@@ -167,7 +197,7 @@ final class LiveStart {
 
     private long onAirSinceMs(Recording last) throws IOException {
         String noted = last.index().notes().get(ON_AIR_NOTE);
-        return noted != null ? Long.parseLong(noted) : destination.catalogue().onAirSinceMs(name);
+        return noted != null ? Long.parseLong(noted) : destination.catalogue().onAirSinceMs(name, last.editions());
     }
 
     private Restoration restore(Recording last, long nowMs) throws IOException {
@@ -180,7 +210,7 @@ final class LiveStart {
 
     /** Whether it is still asking for what origins have lost of the recording that it has repeated. */
     boolean isRestoring() {
-        return restoration != null && restoration.isBusy();
+        return restoration != null && (restoration.isBusy() || doubt != null);
     }
 
     /** What the recording that it has repeated still lacks. */
@@ -324,6 +354,7 @@ final class LiveStart {
         otherEvent = -1;
         doubt = null;
         restoration = null;
+        salvageMs = Long.MAX_VALUE;
         ranBeside = null;
         stream = streams.get();
     }

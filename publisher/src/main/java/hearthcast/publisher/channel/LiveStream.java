@@ -598,7 +598,7 @@ public final class LiveStream {
         return bytes == null ? null : TitleIndex.fromBytes(bytes);
     }
 
-    private static long longestPlaylistMs(TitleIndex index) {
+    static long longestPlaylistMs(TitleIndex index) {
         return durations(index.playlists())
                 .mapToLong(durations -> Math.round(durations.getSum() + Math.max(0, durations.getMax())))
                 .max()
@@ -657,13 +657,13 @@ public final class LiveStream {
         if (lateMs > 0) {
             notes.put(IndexAge.LATE_NOTE, Long.toString(lateMs));
         }
-        if (prologue != null && prologue.beginning() == null) {
+        if (prologue != null && prologue.lacksBeginning()) {
             long listedMs =
                     durations(texts).mapToLong(all -> (long) all.getSum()).max().orElse(0);
-            prologue = prologue.from(new Prologue.Beginning(
+            prologue = prologue.begun(new Prologue.Beginning(
                     listing().title().id(), listedMs + lateMs, env.calendar().millis(), clocks));
         }
-        notes.compute(TitleIndex.PROLOGUE_NOTE, (_, _) -> prologue == null ? null : prologue.toNote());
+        Prologue.note(prologue, notes);
         TitleIndex recent = new TitleIndex(
                 entries().getFirst(),
                 texts,

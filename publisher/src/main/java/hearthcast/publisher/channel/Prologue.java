@@ -5,6 +5,7 @@ import hearthcast.publisher.upload.EditionFence;
 import hearthcast.publisher.upload.EditionStore;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +13,15 @@ import org.jspecify.annotations.Nullable;
  * Reunion} has settled it, and origins keep the name's earlier editions meanwhile.
  *
  * @param beginning null until the programme has an index
+ * @param then the moments before a later leap, which are joined after this whole past
  */
-record Prologue(int edition, Kind kind, @Nullable Beginning beginning) {
+record Prologue(
+        int edition,
+        Kind kind,
+        @Nullable Beginning beginning,
+        @Nullable Prologue then) {
+    private static final String THEN_NOTE = "then prologue";
+
     /** The names are stored. */
     enum Kind {
         /** A plain start could read nothing of it. It is wanted unless it had ended or been abandoned. */
@@ -36,7 +44,7 @@ record Prologue(int edition, Kind kind, @Nullable Beginning beginning) {
     }
 
     Prologue(int edition, Kind kind) {
-        this(edition, kind, null);
+        this(edition, kind, null, null);
     }
 
     /** For a publisher that leaps from this index. Null if nothing worth having can be hidden. */
@@ -48,15 +56,22 @@ record Prologue(int edition, Kind kind, @Nullable Beginning beginning) {
 
     /**
      * Which to await, if a publisher leaps from an index that has one already. The later one leads on to the earlier, which its edition's
-     * indexes name. Only a whole past is worth too much to wait behind it.
+     * indexes name. A whole past is worth too much to wait behind it, and goes first.
      */
     static @Nullable Prologue first(@Nullable Prologue earlier, @Nullable Prologue later) {
-        return later != null && (earlier == null || earlier.kind == Kind.READ_IN_PART) ? later : earlier;
+        if (later == null || earlier == null) {
+            return later == null ? earlier : later;
+        }
+        return earlier.isWholePast() ? new Prologue(earlier.edition, earlier.kind, earlier.beginning, later) : later;
+    }
+
+    boolean isWholePast() {
+        return kind != Kind.READ_IN_PART;
     }
 
     /** Most often a keeper that is away has nothing more, so a publisher does not stay for that after the end. */
     boolean isWorthStayingFor(EditionFence fence) {
-        return kind != Kind.READ_IN_PART || isInReach(edition, fence);
+        return isWholePast() || isInReach(edition, fence);
     }
 
     private static boolean isInReach(int edition, EditionFence fence) {
@@ -68,7 +83,14 @@ record Prologue(int edition, Kind kind, @Nullable Beginning beginning) {
     }
 
     static @Nullable Prologue of(@Nullable TitleIndex index) {
-        String note = index == null ? null : index.notes().get(TitleIndex.PROLOGUE_NOTE);
+        return index == null
+                ? null
+                : read(
+                        index.notes().get(TitleIndex.PROLOGUE_NOTE),
+                        read(index.notes().get(THEN_NOTE), null));
+    }
+
+    private static @Nullable Prologue read(@Nullable String note, @Nullable Prologue then) {
         if (note == null) {
             return null;
         }
@@ -77,18 +99,35 @@ record Prologue(int edition, Kind kind, @Nullable Beginning beginning) {
                 Integer.parseInt(fields[0]),
                 Kind.valueOf(fields[1]),
                 new Beginning(
-                        Integer.parseInt(fields[2]), Long.parseLong(fields[3]), Long.parseLong(fields[4]), fields[5]));
+                        Integer.parseInt(fields[2]), Long.parseLong(fields[3]), Long.parseLong(fields[4]), fields[5]),
+                then);
     }
 
-    Prologue from(@Nullable Beginning first) {
-        return new Prologue(edition, kind, first);
+    Prologue from(Beginning first) {
+        return new Prologue(edition, kind, first, then);
     }
 
-    @Nullable
-    String toNote() {
-        return beginning == null
+    boolean lacksBeginning() {
+        return beginning == null || (then != null && then.lacksBeginning());
+    }
+
+    /** With this beginning wherever it has none. */
+    Prologue begun(Beginning first) {
+        return new Prologue(
+                edition, kind, beginning == null ? first : beginning, then == null ? null : then.begun(first));
+    }
+
+    /** Makes an index's notes say that it awaits this one, or none. */
+    static void note(@Nullable Prologue awaited, Map<String, String> notes) {
+        notes.compute(TitleIndex.PROLOGUE_NOTE, (_, _) -> toNote(awaited));
+        notes.compute(THEN_NOTE, (_, _) -> toNote(awaited == null ? null : awaited.then));
+    }
+
+    private static @Nullable String toNote(@Nullable Prologue one) {
+        Beginning beginning = one == null ? null : one.beginning;
+        return one == null || beginning == null
                 ? null
-                : edition + " " + kind + " " + beginning.edition + " " + beginning.beforeMs + " " + beginning.writtenMs
-                        + " " + beginning.clocks;
+                : one.edition + " " + one.kind + " " + beginning.edition + " " + beginning.beforeMs + " "
+                        + beginning.writtenMs + " " + beginning.clocks;
     }
 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +161,12 @@ final class Recording {
         return edition;
     }
 
+    /** Its own, and those that have its segments. A past that was joined to it is of another programme. */
+    Set<Integer> editions() {
+        return Stream.concat(Stream.of(edition), keys.stream().map(SegmentKey::title))
+                .collect(Collectors.toSet());
+    }
+
     TitleIndex index() {
         return index;
     }
@@ -209,7 +216,7 @@ final class Recording {
             return hasLeapt && met.containsAll(listed) && met.size() > listed.size();
         }
         Set<Long> held = new HashSet<>();
-        for (int id : keys.stream().map(SegmentKey::title).distinct().toList()) {
+        for (int id : editions()) {
             held.addAll(store.stock(id));
         }
         return !held.containsAll(keys) || met.size() > listed.size() || (hasGaps && metAt.size() > filled);

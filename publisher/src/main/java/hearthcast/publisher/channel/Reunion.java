@@ -11,17 +11,12 @@ import hearthcast.publisher.hls.HlsJoint;
 import hearthcast.publisher.live.Joint;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveEnv;
-import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.upload.Destination;
-import hearthcast.publisher.upload.EditionPart;
 import hearthcast.publisher.upload.EditionStore;
 import hearthcast.publisher.upload.Superseded;
-import hearthcast.server.control.Predecessor;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -50,12 +45,26 @@ final class Reunion {
             @Nullable TitleIndex joined,
             int tracks,
             @Nullable Prologue rest) {
-        static final Outcome NOTHING = new Outcome(null, 0, null);
+        static Outcome nothingOf(Prologue awaited) {
+            return new Outcome(null, 0, awaited.then());
+        }
     }
 
-    /** @param edition null once it is no longer listed */
+    /**
+     * @param edition null once it is no longer listed
+     * @param past the whole past that its index awaits, if the programme has been given that already
+     */
     private record Sighting(
-            int id, @Nullable Title edition, PageCache.@Nullable Packed index, boolean haveAllAnswered) {
+            int id,
+            @Nullable Title edition,
+            PageCache.@Nullable Packed index,
+            boolean haveAllAnswered,
+            @Nullable Sighting past) {
+        boolean isAway(boolean needsAllKeepers) {
+            return (edition != null && !haveAllAnswered && (needsAllKeepers || !isWhole()))
+                    || (past != null && past.isAway(false));
+        }
+
         boolean isWhole() {
             return index != null && index.isWhole() && index.isLast();
         }
@@ -124,7 +133,8 @@ final class Reunion {
             return true;
         }
         try {
-            relist(title, outcome.joined != null ? outcome.joined : awaiting(outcome.rest, present), nowMs);
+            new ListingGate(destination, name)
+                    .relist(title, outcome.joined != null ? outcome.joined : awaiting(outcome.rest, present), nowMs);
             notices.accept(name + "'s recording has its past again");
         } catch (Superseded _) {
             // Another publisher was first, as the next look will show.
@@ -132,25 +142,11 @@ final class Reunion {
         return false;
     }
 
-    private void relist(Title ended, TitleIndex whole, long nowMs) throws IOException {
-        int edition = destination.catalogue().beginTakeover(name);
-        LiveFiles files = new LiveFiles();
-        TitleIndex head = new Pager(files).head(whole.inheritedFrom(ended.id()), edition, nowMs);
-        List<List<EditionPart>> batches = new ArrayList<>(EditionPart.batches(files.takeUnsent()));
-        batches.add(new LiveIndexes().write(head, 0, nowMs));
-        for (List<EditionPart> batch : batches) {
-            destination.store().putUnlisted(EditionPart.read(edition, batch));
-        }
-        Title next = new Title(edition, name, ended.tracks(), true, 0, 0).withProgramme(ended.programme());
-        new ListingGate(destination, name)
-                .list(next, next.tracks(), new Predecessor(ended.id()), ListingGate.Ground.CONTAINS_RECORDING);
-    }
-
     /** A keeper that has just returned may be behind the other, or have yet to get its copies back. */
     private @Nullable Sighting sight(Prologue awaited, long nowMs) {
         int id = awaited.edition();
         if (look == null && nowMs >= lookMs) {
-            look = new FutureTask<>(() -> lookFor(id));
+            look = new FutureTask<>(() -> lookFor(id, !awaited.isWholePast(), pages));
             env.background().execute(look);
         }
         if (look == null || !look.isDone()) {
@@ -159,11 +155,7 @@ final class Reunion {
         Sighting seen = look.state() == Future.State.SUCCESS ? look.resultNow() : null;
         look = null;
         lookMs = nowMs + LOOK_EVERY_MS;
-        if (seen == null
-                || seen.id != id
-                || (seen.edition != null
-                        && !seen.haveAllAnswered
-                        && (!seen.isWhole() || awaited.kind() == Prologue.Kind.READ_IN_PART))) {
+        if (seen == null || seen.id != id || seen.isAway(!awaited.isWholePast())) {
             halfSinceMs = Long.MAX_VALUE;
             return null;
         }
@@ -177,7 +169,7 @@ final class Reunion {
         return seen;
     }
 
-    private Sighting lookFor(int id) throws IOException {
+    private Sighting lookFor(int id, boolean withPast, PageCache cache) throws IOException {
         // Only with control can anything come of it.
         var _ = destination.catalogue().currentNow(name);
         Title edition = destination.catalogue().editionsOf(name).stream()
@@ -185,17 +177,25 @@ final class Reunion {
                 .findFirst()
                 .orElse(null);
         boolean haveAllAnswered = destination.fence().areKeepersInReach(id);
-        return new Sighting(id, edition, readLastSound(id, haveAllAnswered), haveAllAnswered);
+        PageCache.Packed index = readLastSound(id, haveAllAnswered, cache);
+        Prologue past = withPast && index != null ? Prologue.of(index.head()) : null;
+        return new Sighting(
+                id,
+                edition,
+                index,
+                haveAllAnswered,
+                past != null && past.isWholePast() ? lookFor(past.edition(), true, new PageCache()) : null);
     }
 
     /** If every keeper's copy of the last index is damaged, an earlier one has nearly as much. */
-    private PageCache.@Nullable Packed readLastSound(int id, boolean haveAllAnswered) throws IOException {
+    private PageCache.@Nullable Packed readLastSound(int id, boolean haveAllAnswered, PageCache cache)
+            throws IOException {
         Map<Integer, Long> newest = destination.store().newest(id);
-        PageCache.Packed index = pages.read(destination, newest);
+        PageCache.Packed index = cache.read(destination, newest);
         int last = SegmentKey.sequence(newest.getOrDefault(TrackLayout.INDEX_TRACK, 0L));
         for (int back = 1; index == null && haveAllAnswered && back <= Math.min(last, LiveIndexes.KEPT); back++) {
             long key = SegmentKey.of(id, TrackLayout.INDEX_TRACK, last - back);
-            PageCache.Packed earlier = pages.read(destination, Map.of(TrackLayout.INDEX_TRACK, key));
+            PageCache.Packed earlier = cache.read(destination, Map.of(TrackLayout.INDEX_TRACK, key));
             index = earlier == null ? null : earlier.asEarlier();
         }
         return index;
@@ -203,33 +203,41 @@ final class Reunion {
 
     private Outcome settle(LiveTitle live, int edition, TitleIndex present, Sighting seen) throws IOException {
         Prologue awaited = Objects.requireNonNull(Prologue.of(present));
-        boolean isContinued = awaited.kind() == Prologue.Kind.READ_IN_PART;
-        TitleIndex earlier = seen.index == null ? null : seen.index.index();
-        if (seen.edition == null || earlier == null) {
+        boolean isContinued = !awaited.isWholePast();
+        TitleIndex stored = seen.index == null ? null : seen.index.index();
+        if (seen.edition == null || stored == null) {
             if (!isContinued) {
                 notices.accept("No origin has " + name + "'s past any more");
             }
-            return Outcome.NOTHING;
+            return Outcome.nothingOf(awaited);
         }
         if (!seen.isWhole()) {
             notices.accept("Origins have lost a part of the index of " + name + "'s past, whose segments are left out");
         }
+        // The seam is found after what both begin with, so it needs the past that the programme has.
+        Outcome before = seen.past == null
+                ? new Outcome(null, 0, Prologue.of(stored))
+                : settle(live, seen.id, stored, seen.past);
+        TitleIndex earlier = Objects.requireNonNullElse(before.joined, stored);
         Prologue.Beginning beginning = Objects.requireNonNull(awaited.beginning());
         EditionStore store = destination.store();
-        long missedMs = IndexAge.missedMs(earlier, store.clocks(seen.id), env.calendar());
+        long missedMs = IndexAge.missedMs(stored, store.clocks(seen.id), env.calendar());
+        long addedMs = before.joined == null
+                ? 0
+                : LiveStream.longestPlaylistMs(earlier) - LiveStream.longestPlaylistMs(stored);
         Joint joint = new Joint(
                 earlier.inheritedFrom(seen.id),
                 present,
                 missedMs - IndexAge.missedMs(present, store.clocks(edition), env.calendar()),
-                beginning.agoMs(store, env.calendar()) - missedMs,
+                beginning.agoMs(store, env.calendar()) + addedMs - missedMs,
                 isContinued);
         boolean wasAbandoned = -joint.overlapMs > LiveStart.ABANDONED_AFTER.toMillis();
-        if ((earlier.hasEnded() && !isContinued) || (wasAbandoned && awaited.kind() == Prologue.Kind.UNREAD)) {
-            return Outcome.NOTHING; // It was another event.
+        if ((stored.hasEnded() && !isContinued) || (wasAbandoned && awaited.kind() == Prologue.Kind.UNREAD)) {
+            return Outcome.nothingOf(awaited); // It was another event.
         }
-        Prologue further = Prologue.of(earlier) != null || seen.haveAllAnswered
-                ? Prologue.of(earlier)
-                : new Prologue(seen.id, Prologue.Kind.READ_IN_PART, beginning);
+        Prologue further = seen.haveAllAnswered
+                ? before.rest
+                : Prologue.first(before.rest, new Prologue(seen.id, Prologue.Kind.READ_IN_PART).from(beginning));
         Map<String, String> texts = new HashMap<>();
         if (LiveStream.hasLongPast(earlier, 2 * LiveChannel.RETURN_MS)
                 || LiveStream.hasLongPast(present, 2 * LiveChannel.RETURN_MS)) {
@@ -238,15 +246,17 @@ final class Reunion {
                 texts.putAll(DashJoint.join(joint));
             } catch (BadInput unreadable) {
                 notices.accept(name + "'s past cannot be joined to it: " + unreadable.getMessage());
-                return Outcome.NOTHING;
+                return Outcome.nothingOf(awaited);
             }
         }
+        Prologue rest =
+                Prologue.first(further != null && texts.isEmpty() ? further.from(beginning) : further, awaited.then());
         return texts.isEmpty()
-                ? new Outcome(null, 0, further == null ? null : further.from(beginning))
+                ? new Outcome(null, 0, rest)
                 : new Outcome(
-                        awaiting(further, joined(joint, texts, beginning)),
-                        seen.edition.tracks().size(),
-                        further);
+                        awaiting(rest, joined(joint, texts, beginning)),
+                        Math.max(before.tracks, seen.edition.tracks().size()),
+                        rest);
     }
 
     private static TitleIndex joined(Joint joint, Map<String, String> texts, Prologue.Beginning beginning) {
@@ -263,7 +273,7 @@ final class Reunion {
 
     private static TitleIndex awaiting(@Nullable Prologue prologue, TitleIndex index) {
         Map<String, String> notes = new HashMap<>(index.notes());
-        notes.compute(TitleIndex.PROLOGUE_NOTE, (_, _) -> prologue == null ? null : prologue.toNote());
+        Prologue.note(prologue, notes);
         return index.with(index.playlists(), index.files(), notes, Pages.NONE);
     }
 }

@@ -8,6 +8,7 @@ import hearthcast.publisher.hls.HlsSalvage;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /** Makes an index of what is left when some of its pages are lost. Its manifests have holes where those pages' segments were. */
@@ -27,9 +28,14 @@ final class Salvage {
         TitleIndex rest =
                 Pager.whole(head.with(head.playlists(), head.files(), head.notes(), left), edition, pages::get);
         Map<String, String> manifests = new HashMap<>(rest.playlists());
-        manifests.replaceAll((path, text) -> TitleIndex.isMpd(text)
+        BinaryOperator<String> mend = (path, text) -> TitleIndex.isMpd(text)
                 ? DashSalvage.mend(path, text, rest)
-                : HlsSalvage.mend(path, text, rest, head.pages()));
-        return rest.with(manifests, rest.files(), rest.notes(), Pages.NONE);
+                : HlsSalvage.mend(path, text, rest, head.pages());
+        manifests.replaceAll(mend);
+        Map<String, String> notes = new HashMap<>(rest.notes());
+        notes.replaceAll((subject, text) -> subject.startsWith(TitleIndex.SEQUEL_NOTE)
+                ? mend.apply(subject.substring(TitleIndex.SEQUEL_NOTE.length()), text)
+                : text);
+        return rest.with(manifests, rest.files(), notes, Pages.NONE);
     }
 }

@@ -214,11 +214,15 @@ final class ClusterCatalogue implements EditionCatalogue {
     }
 
     @Override
-    public long onAirSinceMs(String name) throws IOException {
+    public long onAirSinceMs(String name, Set<Integer> ids) throws IOException {
         Listing now = listingNow();
         List<Title> editions = now.editionsOf(name);
+        List<Long> programmes = editions.stream()
+                .filter(edition -> ids.contains(edition.id()))
+                .map(Title::programme)
+                .toList();
         return editions.stream()
-                .filter(edition -> edition.programme() == editions.getLast().programme())
+                .filter(edition -> programmes.contains(edition.programme()))
                 .flatMap(edition -> Stream.ofNullable(now.publication(edition.id())))
                 .mapToLong(Publication::atMs)
                 .min()

@@ -6,6 +6,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.server.control.Predecessor;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Where editions get their ids and are listed. Nobody can see one until then. Thread-safe. */
@@ -55,8 +56,8 @@ public interface EditionCatalogue {
         return false;
     }
 
-    /** When the programme that this name leads to went on air, as far back as its editions are kept. By control's calendar. */
-    default long onAirSinceMs(String name) throws IOException {
+    /** When the first of these editions' programmes went on air, as far back as editions are kept. By control's calendar. */
+    default long onAirSinceMs(String name, Set<Integer> editions) throws IOException {
         return Long.MAX_VALUE;
     }
 
