@@ -1,23 +1,30 @@
 package hearthcast.box.gateway;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
-/** The segments that MPDs have lately named while they were still growing. Thread-safe. */
+/** The segments that MPDs have lately named while they were still growing. A name outlasts its edition. Thread-safe. */
 final class Announced {
     /** Two for each track that can have parts. */
     private static final int MOST = 256;
 
-    private final SequencedSet<PartName> firstParts = new LinkedHashSet<>();
+    private record Name(long programme, String file) {}
 
-    synchronized void add(PartName first) {
-        firstParts.addLast(first);
+    private final SequencedMap<Name, PartName> firstParts = new LinkedHashMap<>();
+
+    /** @param before the name of the segment that it follows */
+    synchronized void add(long programme, String before, PartName first) {
+        firstParts.putLast(new Name(programme, before), first);
         if (firstParts.size() > MOST) {
-            firstParts.removeFirst();
+            firstParts.pollFirstEntry();
         }
     }
 
-    synchronized boolean has(PartName first) {
-        return firstParts.contains(first);
+    synchronized boolean hasOneAfter(long programme, String before) {
+        return firstParts.containsKey(new Name(programme, before));
+    }
+
+    synchronized boolean has(long programme, PartName first) {
+        return firstParts.entrySet().stream().anyMatch(one -> one.getKey().programme == programme && one.getValue().equals(first));
     }
 }

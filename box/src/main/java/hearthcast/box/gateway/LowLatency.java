@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class LowLatency {
     private final OpenTitles titles;
     private final AutoStreams streams;
+    private final Announced announced = new Announced();
 
     LowLatency(OpenTitles titles, AutoStreams streams) {
         this.titles = titles;
@@ -47,14 +48,14 @@ final class LowLatency {
         Contents known = opened.knownIndex();
         Document reloaded = known == null || target.isBare() ? null : known.document(target.path());
         if (reloaded != null && reloaded.isXml()) {
-            new LowLatencyDash(title, opened, request).awaitBeginning();
+            new LowLatencyDash(title, opened, request, announced).awaitBeginning();
         }
         if (!vigil.holds(title, request.withTarget(target.isAuto() ? target.published() : target))) {
             Found found = streams.find(title, request);
             if (!(found instanceof Found.Text(Document document, String query)) || document.listsPlaylists()) {
                 return found;
             } else if (document.isXml()) {
-                return new Found.Text(new LowLatencyDash(title, opened, request).write(document), query);
+                return new Found.Text(new LowLatencyDash(title, opened, request, announced).write(document), query);
             }
         }
         return mediaPlaylist(title, opened, request);

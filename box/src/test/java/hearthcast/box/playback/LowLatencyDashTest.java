@@ -130,9 +130,8 @@ class LowLatencyDashTest extends PartedStage {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, true, true", "3, true, false", "-1, false, false"})
-    void partsThatFollowAPlaylistAreListedOnlyAsFarAsTheMpdsSourceVouchesForItsPeriod(
-            String chunked, boolean isEarly, boolean isListed) throws Exception {
+    @CsvSource({"4, true", "3, false"})
+    void aGrowingSegmentIsListedOnlyIfItsPeriodGoesOn(String chunked, boolean isListed) throws Exception {
         IntStream.of(TOP_TRACK, LOW_TRACK).forEach(track -> notes.put(TrackParts.CHUNKED_NOTE + track, chunked));
         list(3);
         home.text("tv/hearthcast-live/0/2/6.m4s");
@@ -140,7 +139,7 @@ class LowLatencyDashTest extends PartedStage {
         home.text("tv/hearthcast-part-2-4-0.m4s");
 
         String mpd = home.text("tv/top.mpd");
-        assertThat(mpd.contains("availabilityTimeOffset")).isEqualTo(isEarly);
+        assertThat(mpd).contains("availabilityTimeOffset");
         assertThat(mpd.contains("t=\"8\"")).isEqualTo(isListed);
     }
 

@@ -25,13 +25,11 @@ public record TrackParts(int targetUs, List<Parted> recent, int nextSegment, int
     public static final String NEXT_NOTE = "next ";
 
     /**
-     * Before the number of a track whose parts follow a playlist, which knows of no periods: the newest segment that an MPD beside it
-     * has offered in chunks, and so as part of its last period.
+     * Before a track's number: the newest segment that is of the MPD's last period, if it is in parts.
      */
     public static final String CHUNKED_NOTE = "chunked ";
 
-    /** As that note, for an MPD that offers only whole segments. */
-    public static final int UNCHUNKED = -1;
+    
 
     /** Before a track's number. */
     private static final String NOTE = "parts ";
@@ -54,8 +52,8 @@ public record TrackParts(int targetUs, List<Parted> recent, int nextSegment, int
     }
 
     /** The newest segment on this track that an MPD may list once its first part has come. */
-    public static int lastChunked(TitleIndex index, int track) {
-        String note = index.notes().get(CHUNKED_NOTE + track);
+    public static int lastChunked(Map<String, String> notes, int track) {
+        String note = notes.get(CHUNKED_NOTE + track);
         return note == null ? Integer.MAX_VALUE : Integer.parseInt(note);
     }
 

@@ -648,7 +648,7 @@ public final class LiveStream {
                     texts,
                     path -> live.stowage.segmentsMarked(path, texts.getOrDefault(path, "")),
                     live.parts.stated(listing().title(), current, indexes.next())));
-            notes.putAll(live.parts.chunkedNotes());
+            
         }
         notes.put(TERM_NOTE, Integer.toString(isListed ? term : 0));
         if (!clocks.isEmpty()) {

@@ -226,16 +226,33 @@ final class LiveIntake {
         SourcePeriod source = read.part().source();
         Representation one = read.part().one();
         List<Slot> slots = read.part().slots().subList(0, read.ready().size());
+        long startMs = timeline.startMs(one, slots.getFirst());
+        if (!place(source, lane, read, startMs)) {
+            return false;
+        }
+        Overrun overrun = source.overrun;
+        Series earlier = overrun == null ? null : Overrun.continued(overrun.period(), lane, read, startMs);
+        int had = (int) slots.stream().takeWhile(slot -> earlier != null && slot.time() + slot.duration() / 2 < earlier.end()).count();
+        if (had > 0) {
+            pass(lane, read.part(), had);
+            return true;
+        }
         List<Taken> taken = take(lane, read);
         for (int i = 0; i < taken.size(); i++) {
             Slot slot = slots.get(slots.size() - taken.size() + i);
             Placed placed = taken.get(i).placed;
             if (placed != null) {
-                LivePeriod period = timeline.carrierOf(source, one, slot);
-                Series series = period.series.get(one.key());
-                period.add(
-                        series != null ? series : open(period, lane, read),
-                        new LivePeriod.Cut(slot.time(), slot.duration(), placed, false));
+                LivePeriod.Cut cut = new LivePeriod.Cut(slot.time(), slot.duration(), placed, false);
+                if (overrun == null || timeline.middleMs(one, slot) > overrun.untilMs()) {
+                    LivePeriod period = timeline.carrierOf(source, one, slot);
+                    Series series = Objects.requireNonNullElseGet(period.series.get(one.key()), () -> open(period, lane, read));
+                    period.add(series, cut);
+                    series.goesOn = one.endMs(slot) < one.period().endMs() - Ladder.ALIGNMENT_MS;
+                } else if (earlier != null) {
+                    overrun.period().add(earlier, cut);
+                    earlier.goesOn = false;
+                }
+
                 players.noteDuration(one, slot);
                 if (read.part().dating() != null) {
                     clockedUntilMs = Math.max(clockedUntilMs, timeline.edge().ownStartMs() + one.endMs(slot));
@@ -253,9 +270,34 @@ final class LiveIntake {
                     : open.initialization.keyOrMap();
             lane.track.expectParts(ChunkedSegment.after(slots.getLast(), one, initialization, title.source));
         }
-        timeline.onTaken(source, one, slots.getLast());
-        lane.passed += slots.size();
+        pass(lane, read.part(), slots.size());
         return true;
+    }
+
+    private void pass(LiveLane lane, Part part, int count) {
+        timeline.onTaken(part.source(), part.one(), part.slots().get(count - 1));
+        lane.passed += count;
+    }
+
+    /** Settles where the source's period begins for players. False if that is for another lane to tell, whose segment was growing. */
+    private boolean place(SourcePeriod source, LiveLane lane, Read read, long startMs) {
+        LivePeriod before = source.isPlaced ? null : timeline.periodBefore(source);
+        if (before != null) {
+            source.overrun = Overrun.of(before, lane, read, startMs, title.parts);
+            List<LiveLane> growing = before.series.values().stream()
+                    .filter(series -> Overrun.isGrowing(series, title.parts))
+                    .map(series -> series.lane)
+                    .toList();
+            if (source.overrun == null && !growing.contains(lane) && growing.stream().anyMatch(other -> isComing(other, source))) {
+                return false;
+            }
+        }
+        source.isPlaced = true;
+        return true;
+    }
+
+    private boolean isComing(LiveLane lane, SourcePeriod source) {
+        return !failing.contains(lane) && wanted.getOrDefault(lane, List.of()).stream().anyMatch(part -> part.source() == source);
     }
 
     /** Puts them on the lane's track. A run does not start with gaps. */

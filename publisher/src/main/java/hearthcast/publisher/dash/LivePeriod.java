@@ -47,6 +47,9 @@ final class LivePeriod {
         final Deque<Cut> cuts = new ArrayDeque<>();
         final @Nullable Placed initialization;
 
+        /** Whether the next segment on its track is its own, as far as the source has said. Only then may a gateway list that early. */
+        boolean goesOn;
+
         /** Between the first of the {@link #cuts} and the others. */
         private final List<Run> sealed = new ArrayList<>();
 
@@ -73,6 +76,15 @@ final class LivePeriod {
             return Math.round((double) (time - timeOffset) * 1000 / (double) timescale);
         }
 
+        int lastSequence() {
+            return cuts.getLast().placed.first().sequence();
+        }
+
+        /** In media time. */
+        long end() {
+            return cuts.getLast().time + cuts.getLast().duration;
+        }
+
         boolean isShown(int listedTracks, boolean withLate) {
             return track < listedTracks && (withLate || runs().anyMatch(run -> !run.isLate));
         }
@@ -88,7 +100,7 @@ final class LivePeriod {
 
         /** Rounded down, so that there is media up to it. */
         long endMs() {
-            long end = cuts.getLast().time + cuts.getLast().duration - timeOffset;
+            long end = end() - timeOffset;
             return Math.floorDiv(end, timescale) * 1000 + Math.floorMod(end, timescale) * 1000 / timescale;
         }
     }

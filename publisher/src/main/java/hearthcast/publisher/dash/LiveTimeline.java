@@ -402,13 +402,17 @@ final class LiveTimeline {
         return one.startMs(slot) + shiftMs;
     }
 
+    /** The players' last period, if it is of this run and the source's would follow it. */
+    @Nullable LivePeriod periodBefore(SourcePeriod source) {
+        return isSplicing || source.carrier != null || players.periods().isEmpty() ? null : players.periods().getLast();
+    }
+
     /** The players' period for the source's. One that follows an earlier run, or a skip, starts where its segments do. */
     LivePeriod carrierOf(SourcePeriod source, Representation one, Slot first) {
         LivePeriod carrier = source.carrier;
         if (carrier == null) {
             long ownMs = one.period().startMs() + shiftMs;
-            boolean isCut =
-                    isSplicing || (source.floorMs > ownMs && !players.periods().isEmpty());
+            boolean isCut = isSplicing || source.overrun != null || (source.floorMs > ownMs && !players.periods().isEmpty());
             long startMs = Math.max(isCut ? startMs(one, first) : ownMs, splicedMs);
             carrier = players.open(startMs, one.siblings());
             carrier.cutMs = startMs - ownMs;
@@ -508,7 +512,8 @@ final class LiveTimeline {
                                         && !hasOtherSound(one, period)
                                 : mayBeIt && lags(read, one, series, expectedMs))) {
                     shiftMs = isLast ? period.startMs - startOf(one, series) : shiftMs;
-                    floorMs = Math.max(floorMs, period.startMs);
+                    // The period may have run on into this one of the source's.
+                    floorMs = Math.max(floorMs, Math.max(period.startMs, startMs(one.period())));
                     resume(period, one, series);
                     break;
                 }

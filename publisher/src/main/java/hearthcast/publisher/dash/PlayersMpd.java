@@ -1,5 +1,6 @@
 package hearthcast.publisher.dash;
 
+import hearthcast.client.index.TrackParts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.index.TitleIndex;
@@ -256,6 +257,7 @@ final class PlayersMpd {
             period.isOffered = true;
             periods.add(period);
             representations.forEach(one -> adopt(period, one, lanes, isLate));
+            period.series.values().forEach(one -> one.goesOn = TrackParts.lastChunked(notes, one.track) > one.lastSequence());
         });
     }
 
@@ -331,6 +333,7 @@ final class PlayersMpd {
             root.setAttribute(DEPTH, Mpd.duration(depthMs));
         }
         periods.forEach(period -> period.keep(depthMs + 2L * segmentMs()));
+        noteChunked(shown(listedTracks, true).getLast());
         title.notes.compute(
                 TitleIndex.OWED_NOTE + path,
                 (_, _) -> owed == null || ended ? null : owed.afterMs + " " + owed.untilMs);
@@ -358,6 +361,14 @@ final class PlayersMpd {
         title.notes.compute(TitleIndex.SEQUEL_NOTE + path, (_, _) -> sequel == null ? null : Xml.text(sequel));
         title.notes.compute(TitleIndex.START_NOTE + path, (_, _) -> sequel == null ? null : start);
         return text;
+    }
+
+    /** Parts say nothing of periods, so a gateway is told which of them it may list in this one. */
+    private void noteChunked(LivePeriod last) {
+        for (Series one : last.series.values()) {
+            int sequence = one.lastSequence() + (one.goesOn && last == periods.getLast() ? 1 : 0);
+            title.notes.compute(TrackParts.CHUNKED_NOTE + one.track, (_, _) -> title.parts.partMs(one.track) == 0 ? null : Integer.toString(sequence));
+        }
     }
 
     /** Puts the players' periods in place of the packager's. */

@@ -37,6 +37,12 @@ final class SourcePeriod {
     /** Whether a period has been listed before it, which may since have left the window. */
     boolean followsAnother;
 
+    /** Null if players have had none of its time in an earlier period, or until that {@link #isPlaced}. */
+    @Nullable Overrun overrun;
+
+    /** Whether it is settled where it begins for players. */
+    boolean isPlaced;
+
     /** Null until it has a segment. */
     @Nullable
     LivePeriod carrier;

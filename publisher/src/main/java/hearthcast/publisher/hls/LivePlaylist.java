@@ -549,8 +549,9 @@ final class LivePlaylist {
 
     private boolean take(Playlist source, long nowMs) {
         long last = first + listed.size() - 1;
-        boolean restarted = course == Course.RESTARTED
-                || (adopted && !listed.isEmpty() && last >= next && seams.isOverruled(last, usualMs(), nowMs));
+        boolean abandons = course == Course.CONTINUES && abandonsParts(source);
+        boolean restarted = course == Course.RESTARTED || abandons
+ || (adopted && !listed.isEmpty() && last >= next && seams.isOverruled(last, usualMs(), nowMs));
         boolean isNewRun = restarted;
         long level = level(isNewRun, nowMs);
         long oldest = Math.clamp(restarted && adopted ? withLag(source, level) : level, first, last + 1);
@@ -574,9 +575,8 @@ final class LivePlaylist {
             return false;
         }
         boolean hasContent = ready.stream().anyMatch(one -> one.content() != null);
-        if (restarted) {
-            history.giveUp();
-        } else if (ready.isEmpty()) {
+        if (restarted && !abandons) {
+ history.giveUp(); } else if (ready.isEmpty()) {
             history.fill(source, nowMs);
             // An index is dear, so what is filled in usually waits for the one that the next segment brings.
             shown &= !window.hasUnshown() || (history.owes() && nowMs - shownMs < SHOW_PAST_MS);
@@ -674,7 +674,7 @@ final class LivePlaylist {
     /** The encoder's number of the first segment that players have not had. At a takeover, of any playlist. */
     private long level(boolean restarted, long nowMs) {
         if (!restarted || !adopted) {
-            return Math.max(first, restarted ? resumeAt : next);
+            return Math.max(first, course == Course.RESTARTED ? resumeAt : next);
         }
         if (course == Course.CONTINUES && seams.knowsItsPlace()) {
             return next + seams.lag();
@@ -682,6 +682,18 @@ final class LivePlaylist {
         boolean isAllNew = (leap != null && leap.isWindowLost()) || (first >= past.next() && seams.isSameEncoder());
         long own = isAllNew ? first : first + time.firstMissed(listed, mostBacklogMs(true, nowMs));
         return seams.level(own, first + listed.size() - 1, usualMs(), nowMs);
+    }
+
+    /**
+     * An encoder that restarts and appends gives its first segment the number of the one that it left unfinished. For players that is a
+     * new run, if they have had parts under that number, of this playlist or another: one with a discontinuity has none.
+     */
+    private boolean abandonsParts(Playlist source) {
+        if (leap != null || next < first || !Breaks.in(source).get((int) (next - first))) {
+            return false;
+        }
+        Remnant remnant = title.parts.remnant(track.track(), adopted);
+        return (remnant != null && remnant.media().length > 0) || seams.hasAnotherBegunAt(next);
     }
 
     /** A listing that has none of the segments before these may be a restarted encoder's, however long it is. */

@@ -275,6 +275,13 @@ final class LiveSeams {
             }
         }
 
+        /** Whether the seam that it has yet to pass is at this number of the encoder's, where another playlist was to go on. */
+        boolean hasAnotherBegunAt(long number) {
+            synchronized (LiveSeams.this) {
+                return lacksSeam() && seam.skippedFrom == number && seam.skippedTo == number;
+            }
+        }
+
         /** Whether the encoder is known to drop segments from some playlist. */
         boolean hasSlidingSibling() {
             synchronized (LiveSeams.this) {

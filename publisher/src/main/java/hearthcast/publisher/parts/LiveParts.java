@@ -101,8 +101,7 @@ public final class LiveParts {
     /** By track, the longest part target that its playlist has had. */
     private final Map<Integer, Integer> boundTargets = new HashMap<>();
 
-    /** By track, the newest segment that an MPD has offered in chunks, or {@link TrackParts#UNCHUNKED}. */
-    private final Map<Integer, Integer> chunked = new HashMap<>();
+    
 
     private @Nullable Opening opening;
     private long firstNumber;
@@ -225,9 +224,7 @@ public final class LiveParts {
      * @param source of the one that follows them, and will get this sequence number. Null if it has no parts.
      */
     public synchronized void expect(int track, String name, int sequence, boolean isMpd, @Nullable PartSource source) {
-        if (isMpd) {
-            chunked.merge(track, source == null ? TrackParts.UNCHUNKED : sequence, Math::max);
-        }
+        
         Lead lead = source == null ? null : new Lead(sequence, source);
         if (lead != null && track < Track.MOST_WITH_PARTS) {
             lanes.computeIfAbsent(track, _ -> new Lane(track, lead));
@@ -303,17 +300,9 @@ public final class LiveParts {
         return stated;
     }
 
-    /** For an index: how far an MPD vouches for the parts that a playlist leads. */
-    public synchronized Map<String, String> chunkedNotes() {
-        Map<String, String> notes = new HashMap<>();
-        lanes.forEach((track, lane) -> {
-            if (lane.lead.source().isTargetBinding()) {
-                notes.put(
-                        TrackParts.CHUNKED_NOTE + track,
-                        Integer.toString(chunked.getOrDefault(track, TrackParts.UNCHUNKED)));
-            }
-        });
-        return chunked.isEmpty() ? Map.of() : notes;
+    /** Whether players may have had some of this segment in parts, from this publisher or the one before. */
+    public boolean mayHaveHadParts(int track, int sequence) {
+        return records.mayHaveHadParts(track, sequence);
     }
 
     /** The origins hold the segments of the index that was last {@linkplain #stated stated}. */

@@ -89,6 +89,12 @@ final class PartRecords {
         return isUnread && !own.closed.containsKey(inherited);
     }
 
+    synchronized boolean mayHaveHadParts(int track, int sequence) {
+        OfTrack own = tracks.get(track);
+        PartRecord record = own == null ? null : own.closed.getOrDefault(sequence, own.growing.get(sequence));
+        return (record != null && record.count() > 0) || (own != null && own.inherited == sequence && !own.closed.containsKey(sequence));
+    }
+
     /** {@link Remnant#leftAt}, and a record of the parts that it finds. Blocks. */
     @Nullable
     Remnant read(int track, Remnant.Reader origins, TrackParts stated) {

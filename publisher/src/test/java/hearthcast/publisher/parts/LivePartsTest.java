@@ -54,18 +54,6 @@ class LivePartsTest {
         assertThat(targetUs()).isEqualTo(267_000);
     }
 
-    @Test
-    void anMpdBesideItVouchesOnlyForSegmentsThatItHasOfferedInChunks() {
-        parts.expect(TRACK, "v", 1, false, new Source(500_000, true));
-        assertThat(parts.chunkedNotes()).isEmpty();
-        parts.expect(TRACK, "v", 1, true, null);
-        assertThat(parts.chunkedNotes()).isEqualTo(Map.of(TrackParts.CHUNKED_NOTE + TRACK, "-1"));
-        parts.expect(TRACK, "v", 2, true, new Source(500_000, false));
-        parts.expect(TRACK, "v", 3, true, null);
-
-        assertThat(parts.chunkedNotes()).isEqualTo(Map.of(TrackParts.CHUNKED_NOTE + TRACK, "2"));
-    }
-
     private int targetUs() {
         return parts.stated(TITLE, List.of(TRACK), 0).get(TRACK).targetUs();
     }
