@@ -1,5 +1,9 @@
 package hearthcast.publisher.dash;
 
+import hearthcast.publisher.read.Representation.Address;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.index.MpdEvents;
@@ -103,9 +107,23 @@ public final class DashJoint {
                 : Mpd.dateMs(asItRan.replaceFirst("(?s).*availabilityStartTime=\"([^\"]*)\".*", "$1"));
         long byDatesMs = earlier.startMs() - startMs;
         long byAgesMs = endMs(later) - joint.endsApartMs - endMs(earlier);
-        return byDatesMs <= byAgesMs + AGES_ERR_MS && byDatesMs >= byAgesMs - LiveBacklog.MOST_MS
-                ? byDatesMs
-                : byAgesMs;
+        boolean agree = byDatesMs <= byAgesMs + AGES_ERR_MS && byDatesMs >= byAgesMs - LiveBacklog.MOST_MS;
+        return agree || !Collections.disjoint(contents(earlier, joint.earlier, byDatesMs), contents(later, joint.later, 0)) ? byDatesMs : byAgesMs;
+    }
+
+    /** The time and the checksum of each segment of sound or pictures. */
+    private static Set<List<Long>> contents(Mpd mpd, TitleIndex index, long shiftMs) {
+        Set<List<Long>> contents = new HashSet<>();
+        for (Representation one : mpd.paced()) {
+            for (Slot slot : slotsOf(one)) {
+                index.files().getOrDefault(nameOf(mpd, one.address(slot)), List.of()).forEach(piece -> contents.add(List.of(one.startMs(slot) + shiftMs, piece.checksum())));
+            }
+        }
+        return contents;
+    }
+
+    private static String nameOf(Mpd mpd, Address address) {
+        return Objects.requireNonNull(Locator.resolve(mpd.path(), Uris.decode(address.uri())));
     }
 
     /** Where the later MPD's segments begin, or go on after the last hole that the earlier one can fill. */
@@ -138,7 +156,7 @@ public final class DashJoint {
         Stream.concat(
                         slots.stream().map(one::address),
                         Stream.ofNullable(slots.isEmpty() ? null : one.initialization()))
-                .map(address -> Objects.requireNonNull(Locator.resolve(earlier.path(), Uris.decode(address.uri()))))
+                .map(address -> nameOf(earlier, address))
                 .forEach(name -> joint.keep(name, inPeriod(name, id)));
     }
 

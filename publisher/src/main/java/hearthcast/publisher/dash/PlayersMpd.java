@@ -188,7 +188,7 @@ final class PlayersMpd {
      */
     IntSummaryStatistics remnantsMs(boolean isAdopted) {
         return periods.getLast().series.values().stream()
-                .map(one -> Optional.ofNullable(title.parts.remnant(one.track, isAdopted)))
+                .map(one -> Optional.ofNullable(one.lane.track.remnant(isAdopted)))
                 .mapToInt(remnant -> remnant.map(Remnant::durationMs).orElse(0))
                 .summaryStatistics();
     }

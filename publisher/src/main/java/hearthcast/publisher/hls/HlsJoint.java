@@ -1,5 +1,7 @@
 package hearthcast.publisher.hls;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
@@ -160,21 +162,38 @@ public final class HlsJoint {
         });
     }
 
-    /** By the bytes, if one encoder made both. A slate comes again and again, so those may say little more than the clocks do. */
+    /**
+     * By the bytes, if one encoder made both. A slate or an ad comes again and again, so unless all that both have agrees, and the last of
+     * it comes only once, those may say little more than the clocks do.
+     */
     private long overlapMs(List<Shown> before, List<Shown> after, boolean isTelling) {
         long byClocksMs = Math.min(joint.overlapMs, durationMs(after) - joint.endsApartMs);
-        long byBytesMs = Long.MIN_VALUE;
-        long atMs = 0;
-        for (Shown one : after) {
+        List<Shown> gaps = before.reversed().stream().takeWhile(one -> one.piece == null).toList();
+        List<Shown> known = before.subList(0, before.size() - gaps.size());
+        if (!isTelling || known.isEmpty()) {
+            return byClocksMs;
+        }
+        long mark = known.getLast().mark();
+        boolean isUnique = Stream.concat(known.stream(), after.stream()).filter(one -> one.mark() == mark).count() == 2;
+        long overlapMs = byClocksMs;
+        long atMs = durationMs(gaps);
+        for (int at = 0; at < after.size(); at++) {
+            Shown one = after.get(at);
             atMs += one.durationMs;
-            if (isTelling
-                    && one.piece != null
-                    && one.mark() == before.getLast().mark()
-                    && atMs <= byClocksMs + (long) APART * one.durationMs) {
-                byBytesMs = atMs;
+            if (one.mark() == mark
+                    && (atMs <= byClocksMs + (long) APART * one.durationMs || (isUnique && endAlike(known, after.subList(0, at + 1))))) {
+                overlapMs = atMs;
             }
         }
-        return byBytesMs == Long.MIN_VALUE ? byClocksMs : byBytesMs;
+        return overlapMs;
+    }
+
+    private static boolean endAlike(List<Shown> some, List<Shown> others) {
+        return IntStream.range(0, Math.min(some.size(), others.size())).allMatch(back -> {
+            Shown one = some.reversed().get(back);
+            Shown other = others.reversed().get(back);
+            return one.piece == null || other.piece == null || one.mark() == other.mark();
+        });
     }
 
     /** Playlists that were numbered alike end alike. */

@@ -1,5 +1,6 @@
 package hearthcast.publisher.hls;
 
+import java.util.Comparator;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Track;
 import hearthcast.origin.format.FileRole;
@@ -113,7 +114,8 @@ public final class LiveHls implements LiveManifest {
 
     private boolean refreshMedia(Predicate<LivePlaylist> isDue, Predicate<LivePlaylist> takes, long nowMs) {
         Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
-        Collection<LivePlaylist> all = media.values();
+        // Pictures go first, since they decide on a seam.
+        List<LivePlaylist> all = media.values().stream().sorted(Comparator.comparing(one -> !one.seams().hasPictures())).toList();
         Predicate<LivePlaylist> refresh = one -> isDue.test(one) && one.refresh(imports, takes.test(one), nowMs);
         if (all.stream().noneMatch(LivePlaylist::isFetched)) {
             return all.stream().filter(refresh).count() > 0;

@@ -365,6 +365,8 @@ final class LivePlaylist {
                 && !listed.isEmpty()
                 && nowMs - listedMs > segmentMs / 2) {
             course = Course.RESTARTED;
+        } else if (course == Course.OLD && track.isSubtitles() && !file.isFetched() && seams.lacksSeam()) {
+            course = Course.RESTARTED; // Empty ones look like any that players have had.
         }
         Playlist source = latest;
         if (takes && source != null && !isBehind() && !(course == Course.RESTARTED && seeksOldRun(nowMs))) {
@@ -482,8 +484,11 @@ final class LivePlaylist {
         }
     }
 
-    /** When its newest segment was written, if it is on this machine. The playlist is also written for parts, and an ad is stored. */
+    /** When its newest segment was written, if it is on this machine. The playlist may be written again, and an ad is stored. */
     private long writtenMs() {
+        if (!file.isFetched() && !ended && parts.segment(0) != null) {
+            return file.modifiedMs() - parts.growingMs();
+        }
         Reference newest = listed.getLast().reference();
         Stat stat = file.isFetched() || newest == null || newest.url() != null ? null : track.tryStat(newest);
         long listedAtMs = file.isFetched() ? 0 : file.modifiedMs();
@@ -591,7 +596,7 @@ final class LivePlaylist {
         ready = ready.stream()
                 .map(one -> placed.isLost(one.number()) ? new Ready(one.number(), one.segment(), null) : one)
                 .toList();
-        Remnant remnant = restarted && leap == null ? title.parts.remnant(track.track(), adopted) : null;
+        Remnant remnant = restarted && leap == null ? track.remnant(adopted) : null;
         Landing landing = null;
         if (restarted || (window.last() == null && !ready.isEmpty())) {
             landing = seams.begin(
@@ -692,7 +697,7 @@ final class LivePlaylist {
         if (leap != null || next < first || !Breaks.in(source).get((int) (next - first))) {
             return false;
         }
-        Remnant remnant = title.parts.remnant(track.track(), adopted);
+        Remnant remnant = track.remnant(adopted);
         return (remnant != null && remnant.media().length > 0) || seams.hasAnotherBegunAt(next);
     }
 
@@ -781,7 +786,8 @@ final class LivePlaylist {
         }
         if (first == next) {
             // An encoder may restart at its next number, as ffmpeg does with -start_number.
-            return mayHaveSlid() ? Course.CONTINUES : Course.RESTARTED;
+            boolean hasMissedSeam = nowMs - newestListedMs > segmentMs * 3L / 2 && seams.hasMissedSeam(last, usualMs(), nowMs);
+            return mayHaveSlid() && !hasMissedSeam ? Course.CONTINUES : Course.RESTARTED;
         }
         long shared = Math.min(last, next - 1);
         if (shared < first || !track.run().containsKey(shared)) {

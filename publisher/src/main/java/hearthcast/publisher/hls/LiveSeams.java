@@ -181,6 +181,12 @@ final class LiveSeams {
             }
         }
 
+        boolean hasPictures() {
+            synchronized (LiveSeams.this) {
+                return hasPictures;
+            }
+        }
+
         /** It is no longer followed. */
         void remove() {
             synchronized (LiveSeams.this) {
@@ -239,7 +245,14 @@ final class LiveSeams {
         /** Whether it begins a new run at a takeover, though it lists the last segments that players had. */
         boolean isOverruled(long last, int segmentMs, long nowMs) {
             synchronized (LiveSeams.this) {
-                return isOtherEncoder() || (lacksSeam() && leader(last, segmentMs, nowMs) != null);
+                return isOtherEncoder() || hasMissedSeam(last, segmentMs, nowMs);
+            }
+        }
+
+        /** Whether a playlist that the encoder numbers like this listing has begun a new run. */
+        boolean hasMissedSeam(long last, int segmentMs, long nowMs) {
+            synchronized (LiveSeams.this) {
+                return lacksSeam() && leader(last, segmentMs, nowMs) != null;
             }
         }
 
@@ -481,8 +494,11 @@ final class LiveSeams {
             return gaps;
         }
 
-        private boolean lacksSeam() {
-            return edge != null && edge.discontinuities < seam.discontinuities;
+        /** Whether another playlist has passed a seam that this one has yet to. */
+        boolean lacksSeam() {
+            synchronized (LiveSeams.this) {
+                return edge != null && edge.discontinuities < seam.discontinuities;
+            }
         }
 
         /** The foremost of those that have gone on without it, and whose encoder numbers them as it does this one. */

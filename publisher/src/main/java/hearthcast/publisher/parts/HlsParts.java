@@ -60,6 +60,12 @@ public final class HlsParts {
         return targetUs == 0 ? null : new Coming(number, targetUs);
     }
 
+    /** How long the parts are that it lists after its last segment. */
+    public long growingMs() {
+        Read read = last;
+        return read == null ? 0 : ListedParts.growingUs(read.text) / 1_000;
+    }
+
     private final class Coming implements PartSource {
         private final long number;
         private final int targetUs;

@@ -36,6 +36,15 @@ record ListedParts(String previous, List<Named> parts, boolean isComplete) {
         return line != null && "YES".equals(line.attribute("CAN-BLOCK-RELOAD"));
     }
 
+    /** How long the parts are that follow its last segment. */
+    static long growingUs(String playlist) {
+        return PlaylistLine.split(playlist.substring(Math.max(0, playlist.lastIndexOf("#EXTINF")))).stream()
+                .dropWhile(line -> !line.isUri())
+                .filter(line -> line.tag().equals("EXT-X-PART"))
+                .mapToLong(line -> micros(line.attribute("DURATION")))
+                .sum();
+    }
+
     /** Throws if players could not use this segment's parts, knowing only the tags of the segment before. */
     static ListedParts of(String playlist, long wanted) throws IOException {
         List<Named> parts = new ArrayList<>();

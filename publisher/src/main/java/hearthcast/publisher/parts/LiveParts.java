@@ -165,17 +165,17 @@ public final class LiveParts {
     }
 
     /**
-     * What players may have had of the segment after the track's last. Null for nothing. It alone may block.
+     * What players may have had of this segment, which follows a manifest's last. Null for nothing. It alone may block.
      *
      * @param isAdopted whether another publisher took that last one
      */
-    public @Nullable Remnant remnant(int track, boolean isAdopted) {
-        return isAdopted ? inherited.apply(track) : ownRemnant(track);
+    public @Nullable Remnant remnant(int track, int sequence, boolean isAdopted) {
+ return isAdopted ? inherited.apply(track) : ownRemnant(track, sequence);
     }
 
-    private synchronized @Nullable Remnant ownRemnant(int track) {
+    private synchronized @Nullable Remnant ownRemnant(int track, int sequence) {
         Lane lane = lanes.get(track);
-        return lane == null ? null : Remnant.of(lane.series.unsettled(lane.untaken));
+        return lane == null ? null : Remnant.of(lane.series.unsettled(sequence));
     }
 
     /** Sends nothing until it is {@linkplain #open opened}, and then only numbers that so many indexes did not cover. */

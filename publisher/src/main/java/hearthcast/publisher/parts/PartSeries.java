@@ -59,6 +59,9 @@ final class PartSeries {
     private final List<Parted> recent = new ArrayList<>();
     private long next;
 
+    /** The last segment whose number went to other content than its parts, and those. */
+    private Map.Entry<Integer, List<Made>> abandoned = Map.entry(-1, List.of());
+
     /** @param ladder itself and the other rungs */
     PartSeries(long first, Supplier<List<PartSeries>> ladder, Out out) {
         this.next = first;
@@ -111,7 +114,9 @@ final class PartSeries {
                     && add(sequence, segment.places, rest(segment, content, shared, Math.min(restUs, longestUs)));
         }
         breakOff(sequence, segment);
-        if (isWhole) {
+        if (shared < 0) {
+            abandoned = segment.parts.isEmpty() ? abandoned : Map.entry(sequence, List.copyOf(segment.parts));
+        } else if (isWhole) {
             List<Stated> stated = segment.parts.stream()
                     .map(part -> new Stated(part.media().length, part.durationUs(), part.isIndependent()))
                     .toList();
@@ -138,10 +143,10 @@ final class PartSeries {
         return segment != null && (segment.last == Role.LAST || segment.places == usualPlaces() - 1);
     }
 
-    /** The parts so far of a segment that has not been settled. */
+    /** The parts so far of a segment that has not been settled, or whose number the title's other manifest has just given to another. */
     List<Made> unsettled(int sequence) {
         Begun segment = begun.get(sequence);
-        return segment == null ? List.of() : List.copyOf(segment.parts);
+        return abandoned.getKey() == sequence ? abandoned.getValue() : segment == null ? List.of() : List.copyOf(segment.parts);
     }
 
     /** How long a segment is that has had its last part, or that the title's other manifest has taken. Otherwise -1. */
@@ -152,9 +157,10 @@ final class PartSeries {
 
     /** Another run of the encoder gets the sequence numbers from this one on. No index may lead to the parts that they have had. */
     void abandonFrom(int sequence) {
-        NavigableMap<Integer, Begun> abandoned = begun.tailMap(sequence, true);
-        abandoned.forEach(this::breakOff);
-        abandoned.clear();
+        abandoned = unsettled(sequence).isEmpty() ? abandoned : Map.entry(sequence, unsettled(sequence));
+        NavigableMap<Integer, Begun> rest = begun.tailMap(sequence, true);
+        rest.forEach(this::breakOff);
+        rest.clear();
     }
 
     /** The number that its next part gets. */
