@@ -24,6 +24,10 @@ final class Announced {
         return firstParts.containsKey(new Name(programme, before));
     }
 
+    synchronized boolean hasAny(long programme) {
+        return firstParts.keySet().stream().anyMatch(name -> name.programme == programme);
+    }
+
     synchronized boolean has(long programme, PartName first) {
         return firstParts.entrySet().stream().anyMatch(one -> one.getKey().programme == programme && one.getValue().equals(first));
     }

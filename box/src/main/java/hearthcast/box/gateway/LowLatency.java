@@ -29,7 +29,7 @@ final class LowLatency {
     Found find(Title title, Request request) throws Unavailable, InterruptedException {
         Target target = request.target();
         PartName part = title.live() ? PartName.parse(target.path()) : null;
-        if ((part == null && !title.hasParts()) || titles.isRevoked()) {
+        if ((part == null && !title.hasParts() && !announced.hasAny(title.programme())) || titles.isRevoked()) {
             return streams.find(title, request);
         }
         OpenTitle opened = titles.open(title);

@@ -67,6 +67,12 @@ public record TitleIndex(
     /** Likewise: the text for all who joined earlier, which goes on from what they have had. */
     public static final String SEQUEL_NOTE = "sequel ";
 
+    /**
+     * Likewise, while a playlist's sequel has nothing after its leap: when the index was written that it is from. A home that has a later
+     * one of an earlier edition keeps its players on that.
+     */
+    public static final String WAITING_NOTE = "waiting ";
+
     /** Of a programme that began while its channel's last index was out of reach, and has yet to get that past back. */
     public static final String PROLOGUE_NOTE = "prologue";
 

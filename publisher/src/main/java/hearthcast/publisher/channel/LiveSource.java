@@ -102,6 +102,11 @@ final class LiveSource {
         return manifests.values().stream().anyMatch(LiveManifest::hasUntaken);
     }
 
+    /** See {@link LiveManifest#isInTurn}. */
+    boolean isInTurn() {
+        return manifests.values().stream().anyMatch(LiveManifest::isInTurn);
+    }
+
     /** When a segment was last seen to appear, or {@link LiveManifest#NEVER}. */
     long sightedMs() {
         return manifests.values().stream()

@@ -188,7 +188,7 @@ public final class LiveStream {
     @Nullable
     LiveStream reunite(Reunion reunion, Supplier<LiveStream> streams, Destination destination, long nowMs)
             throws IOException {
-        Reunion.Outcome outcome = prologue == null || source.hasEnded() || !prologue.equals(Prologue.of(lastIndex()))
+        Reunion.Outcome outcome = prologue == null || source.hasEnded() || source.isInTurn() || !prologue.equals(Prologue.of(lastIndex()))
                 ? null
                 : reunion.poll(live, listing().title().id(), Objects.requireNonNull(last), nowMs);
         if (outcome == null) {
@@ -462,7 +462,7 @@ public final class LiveStream {
         long ageMs = IndexAge.missedMs(
                 own, destination.store().clocks(listing().title().id()), env.calendar());
         Adoption from =
-                new Adoption(own, 0, env.calendar().millis(), new Leap(env.calendar(), own, ageMs, isWindowLost));
+                new Adoption(own, 0, env.calendar().millis(), Leap.fromOwn(env.calendar(), own, ageMs, isWindowLost));
         fresh.adopt(destination, listing().title(), from, Map.of(), nowMs);
         return fresh;
     }

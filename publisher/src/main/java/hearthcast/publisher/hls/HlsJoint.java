@@ -1,5 +1,6 @@
 package hearthcast.publisher.hls;
 
+import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.stream.IntStream;
 import hearthcast.client.index.Piece;
@@ -56,6 +57,39 @@ public final class HlsJoint {
         /** The earlier playlist's number after the last segment that is needed, if the later one loses so much of its start. */
         long until(long cutMs) {
             return first(earlier) + before.size() - within(before.reversed(), overlapMs - cutMs);
+        }
+
+        /** A slate or an ad comes again and again, so those may say little more than the clocks do. */
+        Optional<Long> overlapByBytesMs(long byClocksMs) {
+            int known = before.size() - (int) before.reversed().stream().takeWhile(one -> one.piece == null).count();
+            Map<Long, Long> counts = Stream.concat(before.stream(), after.stream())
+                    .collect(Collectors.groupingBy(Shown::mark, Collectors.counting()));
+            Long overlapMs = null;
+            long atMs = durationMs(before.subList(known, before.size()));
+            for (int at = 0; isTelling && known > 0 && at < after.size(); at++) {
+                Shown one = after.get(at);
+                atMs += one.durationMs;
+                if (one.mark() == before.get(known - 1).mark()
+                        && (atMs <= byClocksMs + (long) APART * one.durationMs
+                                || areOne(before.subList(0, known).reversed(), after.subList(0, at + 1).reversed(), counts))) {
+                    overlapMs = atMs;
+                }
+            }
+            return Optional.ofNullable(overlapMs);
+        }
+
+        /** Whether all agree that both have, and one of those is nowhere else. */
+        private static boolean areOne(List<Shown> some, List<Shown> others, Map<Long, Long> counts) {
+            boolean hasUnique = false;
+            for (int at = 0; at < Math.min(some.size(), others.size()); at++) {
+                if (some.get(at).piece != null && others.get(at).piece != null) {
+                    if (some.get(at).mark() != others.get(at).mark()) {
+                        return false;
+                    }
+                    hasUnique |= counts.getOrDefault(some.get(at).mark(), 0L) == 2;
+                }
+            }
+            return hasUnique;
         }
 
         /** The later playlist's first segments, as far as the earlier one has them too. */
@@ -156,44 +190,28 @@ public final class HlsJoint {
                 List<Shown> after = shown(playlist, joint.later);
                 boolean isTelling = later.values().stream()
                         .noneMatch(top -> top.isMultivariant() && top.roleOf(path) == FileRole.SUBTITLES);
-                long overlapMs = before.isEmpty() ? 0 : overlapMs(before, after, isTelling);
-                pairs.add(new Pair(former, before, playlist, after, overlapMs, isTelling));
+                pairs.add(new Pair(former, before, playlist, after, 0, isTelling));
             }
         });
+        pairs.replaceAll(pair -> new Pair(pair.earlier, pair.before, pair.later, pair.after, overlapMs(pair), pair.isTelling));
     }
 
-    /**
-     * By the bytes, if one encoder made both. A slate or an ad comes again and again, so unless all that both have agrees, and the last of
-     * it comes only once, those may say little more than the clocks do.
-     */
-    private long overlapMs(List<Shown> before, List<Shown> after, boolean isTelling) {
-        long byClocksMs = Math.min(joint.overlapMs, durationMs(after) - joint.endsApartMs);
-        List<Shown> gaps = before.reversed().stream().takeWhile(one -> one.piece == null).toList();
-        List<Shown> known = before.subList(0, before.size() - gaps.size());
-        if (!isTelling || known.isEmpty()) {
-            return byClocksMs;
+    /** By its bytes, if one encoder made both, or else by those of another rendition, or by the clocks. */
+    private long overlapMs(Pair pair) {
+        if (pair.before.isEmpty()) {
+            return 0;
         }
-        long mark = known.getLast().mark();
-        boolean isUnique = Stream.concat(known.stream(), after.stream()).filter(one -> one.mark() == mark).count() == 2;
-        long overlapMs = byClocksMs;
-        long atMs = durationMs(gaps);
-        for (int at = 0; at < after.size(); at++) {
-            Shown one = after.get(at);
-            atMs += one.durationMs;
-            if (one.mark() == mark
-                    && (atMs <= byClocksMs + (long) APART * one.durationMs || (isUnique && endAlike(known, after.subList(0, at + 1))))) {
-                overlapMs = atMs;
-            }
-        }
-        return overlapMs;
-    }
-
-    private static boolean endAlike(List<Shown> some, List<Shown> others) {
-        return IntStream.range(0, Math.min(some.size(), others.size())).allMatch(back -> {
-            Shown one = some.reversed().get(back);
-            Shown other = others.reversed().get(back);
-            return one.piece == null || other.piece == null || one.mark() == other.mark();
-        });
+        // As at a takeover, what is left of a segment has to be worth its repeat.
+        long byClocksMs = Math.min(joint.overlapMs, durationMs(pair.after) - joint.endsApartMs)
+                + pair.before.getLast().durationMs / 4;
+        return pair.overlapByBytesMs(byClocksMs)
+                .or(() -> pairs.stream()
+                        .flatMap(other -> other.overlapByBytesMs(Long.MIN_VALUE).stream()
+                                .map(itsMs -> itsMs + Math.min(
+                                        durationMs(pair.before) - durationMs(other.before),
+                                        durationMs(pair.after) - durationMs(other.after))))
+                        .min(Long::compare))
+                .orElse(byClocksMs);
     }
 
     /** Playlists that were numbered alike end alike. */

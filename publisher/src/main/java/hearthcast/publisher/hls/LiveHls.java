@@ -114,14 +114,25 @@ public final class LiveHls implements LiveManifest {
 
     private boolean refreshMedia(Predicate<LivePlaylist> isDue, Predicate<LivePlaylist> takes, long nowMs) {
         Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
-        // Pictures go first, since they decide on a seam.
-        List<LivePlaylist> all = media.values().stream().sorted(Comparator.comparing(one -> !one.seams().hasPictures())).toList();
-        Predicate<LivePlaylist> refresh = one -> isDue.test(one) && one.refresh(imports, takes.test(one), nowMs);
+        Collection<LivePlaylist> all = media.values();
         if (all.stream().noneMatch(LivePlaylist::isFetched)) {
-            return all.stream().filter(refresh).count() > 0;
+            List<LivePlaylist> due = all.stream().filter(isDue).collect(Collectors.toCollection(ArrayList::new));
+            boolean changed = false;
+            for (LivePlaylist one : due) {
+                changed |= one.look(imports, takes.test(one), nowMs);
+            }
+            // A new run is placed by those that go on, and pictures decide on a seam.
+            due.sort(Comparator.comparing(LivePlaylist::isRestarting).thenComparing(one -> !one.seams().hasPictures()));
+            for (LivePlaylist one : due) {
+                changed |= one.settle(takes.test(one), nowMs);
+            }
+            return changed;
         }
         rounds.retain(all);
-        all.forEach(one -> rounds.start(one, () -> refresh.test(one)));
+        all.forEach(one -> rounds.start(one, () -> {
+            boolean changed = isDue.test(one) && one.look(imports, takes.test(one), nowMs);
+            return (isDue.test(one) && one.settle(takes.test(one), nowMs)) || changed;
+        }));
         return rounds.await(all.size() == 1, nowMs).contains(true);
     }
 
@@ -162,6 +173,11 @@ public final class LiveHls implements LiveManifest {
     @Override
     public boolean hasUntaken() {
         return standings().anyMatch(Standing::hasUntaken) || listed.stream().anyMatch(rounds::isRunning);
+    }
+
+    @Override
+    public boolean isInTurn() {
+        return seams.isInTurn(refreshedMs);
     }
 
     @Override

@@ -329,8 +329,8 @@ final class LivePlaylist {
         return Arrays.stream(note.split(" ")).mapToLong(Long::parseLong).toArray();
     }
 
-    /** Tells whether the encoder has written anything. */
-    boolean refresh(Map<String, String> imports, boolean takes, long nowMs) {
+    /** Reads the playlist, and tells whether the encoder has written anything. {@link #settle} comes next. */
+    boolean look(Map<String, String> imports, boolean takes, long nowMs) {
         isTaking |= takes;
         file.moveTo(entrance);
         long mirrorsEveryMs = Math.max(SEEK_EVERY_MS, seeksOldRun(nowMs) ? 0 : segmentMs / MIRROR_LOOKS);
@@ -365,12 +365,24 @@ final class LivePlaylist {
                 && !listed.isEmpty()
                 && nowMs - listedMs > segmentMs / 2) {
             course = Course.RESTARTED;
-        } else if (course == Course.OLD && track.isSubtitles() && !file.isFetched() && seams.lacksSeam()) {
+        }
+        return changed;
+    }
+
+    /** Whether the last {@link #look} found a new run. */
+    boolean isRestarting() {
+        return course == Course.RESTARTED;
+    }
+
+    /** Takes what is new, if it is to, and tells whether players have more. */
+    boolean settle(boolean takes, long nowMs) {
+        boolean changed = false;
+        if (course == Course.OLD && track.isSubtitles() && !file.isFetched() && seams.lacksSeam()) {
             course = Course.RESTARTED; // Empty ones look like any that players have had.
         }
         Playlist source = latest;
         if (takes && source != null && !isBehind() && !(course == Course.RESTARTED && seeksOldRun(nowMs))) {
-            changed |= Boolean.TRUE.equals(trouble.attempt(() -> take(source, nowMs)));
+            changed = Boolean.TRUE.equals(trouble.attempt(() -> take(source, nowMs)));
         }
         standing = standing(nowMs);
         return changed;
@@ -630,7 +642,7 @@ final class LivePlaylist {
                 window.onSlidPast(listed.size());
             }
             window.update(source, abridged(), tags, taken, next, landing, remnant, owed);
-            window.onTaken(from);
+            window.onTaken(from, leap == null || window.last() == null ? Long.MIN_VALUE : hadBefore(leap));
             cameWithEnd = ended && next > last && (cameWithEnd || !taken.isEmpty());
             edgeNote = taken.isEmpty()
                     ? edgeNote
@@ -654,6 +666,15 @@ final class LivePlaylist {
         shownMs = nowMs;
         takenMs = ready.isEmpty() ? takenMs : nowMs;
         return hasNews;
+    }
+
+    /**
+     * The players' number up to which they may have had the moments before a leap: as far as any playlist had come. If a later index may
+     * be out of sight, that had all that was made while the channel still moved.
+     */
+    private long hadBefore(Leap leap) {
+        boolean mayBeHad = leap.isBlind() && time.ageMs() > segmentMs * 5L / 4;
+        return Math.max(seams.adoptedByAny(), mayBeHad ? Objects.requireNonNull(window.last()).sequence() : Long.MIN_VALUE);
     }
 
     /** The window has these now. */

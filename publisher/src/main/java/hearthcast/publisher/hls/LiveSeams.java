@@ -115,6 +115,14 @@ final class LiveSeams {
         return proofs().findAny().isPresent();
     }
 
+    /** Whether some playlists have only just had a moment that others are about to get. */
+    synchronized boolean isInTurn(long nowMs) {
+        List<Edge> edges = lanes.stream().flatMap(lane -> Stream.ofNullable(lane.edge)).toList();
+        long foremost = edges.stream().mapToLong(Edge::sequence).max().orElse(0);
+        return edges.stream().anyMatch(edge -> edge.sequence == foremost - 1)
+                && edges.stream().allMatch(edge -> edge.sequence < foremost || nowMs - edge.seenMs < edge.segmentMs / 2);
+    }
+
     synchronized boolean isSameEncoder() {
         return !hasOtherSound() && proofs().anyMatch(proof -> proof == Proof.SAME);
     }
@@ -285,6 +293,16 @@ final class LiveSeams {
                                 .filter(other -> hasPictures && other.hasPictures)
                                 .mapToLong(other -> other.adoptedUntil)
                                 .reduce(adoptedUntil, Math::max);
+            }
+        }
+
+        /** The players' number of the newest moment that another publisher gave them in any playlist that is numbered like this one. */
+        long adoptedByAny() {
+            synchronized (LiveSeams.this) {
+                return others().filter(other -> other.adoptedUntil - adoptedUntil <= APART
+                                && lastAlike(edge().segmentMs, other.edge().segmentMs))
+                        .mapToLong(other -> other.adoptedUntil)
+                        .reduce(adoptedUntil, Math::max) - 1;
             }
         }
 

@@ -666,11 +666,16 @@ final class LiveWindow {
                 .count();
     }
 
-    /** The encoder's segment of this number was the first that the last update took at the edge. */
-    void onTaken(long number) {
+    /**
+     * The encoder's segment of this number was the first that the last update took at the edge.
+     *
+     * @param had the players' number up to which those who watched before a leap may have had the moments
+     */
+    void onTaken(long number, long had) {
         Entry entry = inRun(number);
         if (entry != null) {
-            sequel.onTaken(entry.sequence);
+            sequel.putOff(had + 1);
+            sequel.onTaken(entry.sequence, run.getLast().sequence);
         }
     }
 

@@ -16,6 +16,10 @@ final class Sequel {
 
     private String start = "";
     private long landing = Long.MIN_VALUE;
+    private long least = Long.MIN_VALUE;
+
+    /** See {@link TitleIndex#WAITING_NOTE}. */
+    private @Nullable String waitingSince;
 
     /** Their last text, which they keep until the playlist has a segment after the leap. */
     private @Nullable String waiting;
@@ -25,12 +29,14 @@ final class Sequel {
         String text = index.notes().get(TitleIndex.SEQUEL_NOTE + path);
         if (leap != null) {
             start = leap.start();
+            waitingSince = index.notes().getOrDefault(TitleIndex.WAITING_NOTE + path, Long.toString(index.writtenMs()));
             // The end may have been the index that the origins refused.
             waiting = (text != null ? text : index.playlists().getOrDefault(path, "")).replace("#EXT-X-ENDLIST\n", "");
         } else if (text != null) {
             start = index.notes().getOrDefault(TitleIndex.START_NOTE + path, "");
             landing = PublishedNames.read(path, text).number(SEQUENCE);
             waiting = landing < first ? text : null;
+            waitingSince = index.notes().get(TitleIndex.WAITING_NOTE + path);
         }
     }
 
@@ -43,11 +49,16 @@ final class Sequel {
         return landing;
     }
 
-    /** This publisher has taken the segment of this number. */
-    void onTaken(long sequence) {
-        if (waiting != null) {
+    /** It may not begin before this number, since players may have had the moments up to there. */
+    void putOff(long sequence) {
+        least = Math.max(least, sequence);
+    }
+
+    /** This publisher has taken the segments of these numbers at the edge. */
+    void onTaken(long first, long last) {
+        if (waiting != null && last >= least) {
             waiting = null;
-            landing = sequence;
+            landing = Math.max(first, least);
         }
     }
 
@@ -59,6 +70,7 @@ final class Sequel {
     void note(Map<String, String> notes, String path, long first, String end, LongFunction<String> from) {
         String text = waiting != null ? waiting : landing > first ? from.apply(landing) : null;
         notes.compute(TitleIndex.SEQUEL_NOTE + path, (_, _) -> text == null ? null : text + end);
+        notes.compute(TitleIndex.WAITING_NOTE + path, (_, _) -> waiting == null ? null : waitingSince);
         notes.compute(TitleIndex.START_NOTE + path, (_, _) -> text == null ? null : start);
     }
 }

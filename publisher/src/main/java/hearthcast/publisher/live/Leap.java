@@ -30,10 +30,21 @@ public final class Leap {
     private final long numbers;
     private final int breaks;
     private final boolean isWindowLost;
+    private final boolean isBlind;
     private final String start = newStart();
 
     /** @param from the last index that is known, which may come from a disk of any age */
     public Leap(InstantSource calendar, TitleIndex from, long ageMs, boolean isWindowLost) {
+        this(calendar, from, ageMs, isWindowLost, true);
+    }
+
+    /** For a publisher that wrote that index itself, and none after it. */
+    public static Leap fromOwn(InstantSource calendar, TitleIndex last, long ageMs, boolean isWindowLost) {
+        return new Leap(calendar, last, ageMs, isWindowLost, false);
+    }
+
+    private Leap(InstantSource calendar, TitleIndex from, long ageMs, boolean isWindowLost, boolean isBlind) {
+        this.isBlind = isBlind;
         int lengths = 1 + (int) (ageMs / COVERS.toMillis());
         this.calendar = calendar;
         this.writtenMs = calendar.millis() - ageMs;
@@ -64,6 +75,11 @@ public final class Leap {
     /** How many discontinuities or period ids it skips. */
     public int breaks() {
         return breaks;
+    }
+
+    /** Whether players may have had later indexes than the one that it is from. */
+    public boolean isBlind() {
+        return isBlind;
     }
 
     /** Whether the origins have lost what was listed before it. */

@@ -24,6 +24,11 @@ public interface LiveManifest {
     /** Whether a listed segment has yet to be taken. */
     boolean hasUntaken();
 
+    /** Whether some renditions have only just had a moment that others are about to get. A leap now would take it from those. */
+    default boolean isInTurn() {
+        return false;
+    }
+
     /** When a segment was last seen to appear, or {@link #NEVER}. Those of the first listing may be of any age. */
     long sightedMs();
 

@@ -44,6 +44,7 @@ final class Unfinished {
 
     private final Function<Reference, byte[]> keysAndMaps;
     private @Nullable Held held;
+    private boolean hasPassed;
     private boolean wasFinished;
     private int oddInARow;
 
@@ -71,7 +72,9 @@ final class Unfinished {
             return false; // A range has the length that was listed, and cannot grow.
         }
         if (held == null || held.number != number || held.size != content.length) {
-            held = new Held(number, content.length, nowMs, held != null && held.number == number);
+            // A restarted encoder's file may have the number of one that has passed.
+            held = new Held(number, content.length, nowMs, held != null && held.number == number && !hasPassed);
+            hasPassed = false;
         }
         long stillMs = nowMs - held.sinceMs;
         long patienceMs = Math.min((long) PATIENCE_SEGMENTS * segment.durationMs(), MOST_PATIENCE_MS);
@@ -90,6 +93,7 @@ final class Unfinished {
         if (content.length == 0) {
             return false;
         }
+        hasPassed = true;
         wasFinished = sign != Sign.CUT;
         oddInARow = sign == Sign.NONE ? 0 : Math.min(oddInARow + 1, HABIT);
         packetSizes = Aes128.mayHoldPackets(content.length) ? Math.min(packetSizes + 1, SURE_SIZES) : 0;
