@@ -1,5 +1,8 @@
 package hearthcast.client.index;
 
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import hearthcast.client.index.Pages.FilePage;
 import hearthcast.client.index.Pages.TextPage;
 import hearthcast.core.catalog.SegmentKey;
@@ -22,9 +25,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segments that a live index offers on a track, as they are played. Its head has their keys. What a file gained, or what was sent
- * again, may lie on the asset track, where only its file or manifest gives it a place. Pages are read only if files lie there, or
- * some are still to come.
+ * The segments that a live index offers on a track, as they are played. That is the order of the track's playlist, or else of its MPD.
+ * The head's keys have the same, and so no page is read, unless something was placed twice, late or on the asset track.
  *
  * <p>No list crosses a hole that may yet be filled. A playlist's promised segments have their keys reserved, and are listed. An
  * MPD reserves none, so the list keeps to one side of such a hole.
@@ -33,6 +35,10 @@ public final class LiveOrder {
     /** A live MPD's segment, by its period, track and time. */
     private static final Pattern TIMED =
             Pattern.compile(TrackLayout.LIVE_MPD_FOLDER + "([0-9]{1,18})/([0-9]{1,4})/([0-9]{1,18})\\.\\w+");
+
+    /** The same for the first that a timeline lists. */
+    private static final Pattern FIRST_TIME =
+            Pattern.compile(TrackLayout.LIVE_MPD_FOLDER + "([0-9]{1,18})/([0-9]{1,4})/\\$Time\\$[\\s\\S]*? t=\"([0-9]{1,18})\"");
 
     private static final Pattern VERSION = Pattern.compile("[?&]" + TrackLayout.VERSION_PARAMETER + "=([0-9]+)");
 
@@ -44,7 +50,8 @@ public final class LiveOrder {
     /** A playlist's segment. Unless it is a gap, one without pieces has yet to be read. */
     private record Entry(List<Piece> pieces, boolean isGap) {}
 
-    private record Content(String path, long offset, long checksum) {}
+    /** A playlist that is so many segments behind its track has stopped, and the MPD beside it goes on. */
+    private static final int MOST_BEHIND = 8;
 
     private final int listedBy;
     private final int track;
@@ -52,14 +59,7 @@ public final class LiveOrder {
     /** By name, then offset. */
     private final Map<String, NavigableMap<Long, Piece>> files = new HashMap<>();
 
-    /** By the key of a segment on the track, the pieces that are played with it. */
-    private final Map<Long, List<Piece>> places = new HashMap<>();
-
-    private final Set<Long> placedAssets = new HashSet<>();
     private final Set<Piece> promised = new HashSet<>();
-
-    /** The track's keys that a playlist lists. */
-    private final Set<Long> inPlaylist = new HashSet<>();
 
     /** The keys before which an MPD may yet gain segments. */
     private final Set<Long> afterHoles = new HashSet<>();
@@ -86,86 +86,73 @@ public final class LiveOrder {
             TitleIndex index, int listedBy, int track, List<Integer> editions, PageReader pages, List<Long> before)
             throws IOException, InterruptedException {
         List<Long> numbered = numbered(index, listedBy, track, editions);
-        if (!index.owesPast()
-                && !mayHaveCopies(index)
-                && index.files().values().stream().flatMap(List::stream).noneMatch(LiveOrder::isAsset)
-                && index.pages().files().stream().noneMatch(page -> isOn(page, TrackLayout.ASSET_TRACK))) {
+        if (isPlain(index, numbered)) {
             return numbered;
         }
         LiveOrder order = new LiveOrder(listedBy, track);
-        order.placeAll(index, pages);
+        List<Piece> row = order.rowOf(index, pages, numbered);
         Set<Long> used = new HashSet<>(numbered);
         List<Piece> played = new ArrayList<>();
-        for (long key : numbered) {
-            for (Piece piece : order.places.getOrDefault(key, List.of())) {
-                dropRests(played, -piece.offset());
-                if (!order.promised.contains(piece) || !used.contains(piece.key(listedBy))) {
-                    played.add(piece);
-                }
+        for (Piece piece : Stream.concat(order.before(row, numbered, before).stream(), row.stream()).toList()) {
+            dropRests(played, -piece.offset());
+            if (!order.promised.contains(piece) || !used.contains(piece.key(listedBy))) {
+                played.add(piece);
             }
         }
         if (!index.hasEnded()) {
             // They may yet lead the next segment.
             dropRests(played, Integer.MAX_VALUE);
         }
-        List<Long> keys = order.withoutCopies(played).stream()
+        List<Long> keys = played.stream()
                 .map(piece -> piece.key(listedBy))
+                .distinct()
                 .filter(key -> editions.contains(SegmentKey.title(key)))
                 .toList();
         return order.stretchOf(keys, new HashSet<>(before));
     }
 
-    private static boolean mayHaveCopies(TitleIndex index) {
-        return index.playlists().values().stream()
-                                .map(TitleIndex::isMpd)
-                                .distinct()
-                                .count()
-                        > 1
-                && (index.files().keySet().stream().anyMatch(name -> name.contains("//"))
-                        || index.pages().files().stream()
-                                .anyMatch(page -> page.names().hasVersions()));
+    /** Whether one manifest has put each file on the track once, and in turn. */
+    private static boolean isPlain(TitleIndex index, List<Long> numbered) {
+        return !index.owesPast()
+                && index.playlists().values().stream().map(TitleIndex::isMpd).distinct().count() < 2
+                && IntStream.range(1, numbered.size())
+                        .allMatch(at -> SegmentKey.sequence(numbered.get(at - 1)) < SegmentKey.sequence(numbered.get(at)))
+                && index.files().keySet().stream().noneMatch(name -> name.contains("//"))
+                && index.files().values().stream().flatMap(List::stream).noneMatch(LiveOrder::isAsset)
+                && index.pages().files().stream()
+                        .noneMatch(page -> page.names().hasVersions() || isOn(page, TrackLayout.ASSET_TRACK));
     }
 
     /**
-     * A playlist and an MPD that have got out of step may each give one file a place on their track. It is played at the first. A file
-     * that is aired again differs from that, since one manifest has both its places.
+     * Files stay for a while after they have left their manifest. They keep the order in which the application had them, or else go by
+     * their numbers. One that a later edition has placed anew is played there.
      */
-    private List<Piece> withoutCopies(List<Piece> played) {
-        Map<Long, Content> contents = new HashMap<>();
-        Set<Long> inMpd = new HashSet<>();
-        files.forEach((name, file) -> file.values().forEach(piece -> {
-            if (TIMED.matcher(name).matches()) {
-                inMpd.add(piece.key(listedBy));
-            } else {
-                contents.put(
-                        piece.key(listedBy), new Content(name.split("//", 2)[0], piece.offset(), piece.checksum()));
+    private List<Piece> before(List<Piece> row, List<Long> numbered, List<Long> given) {
+        Map<Long, Piece> byKey = new HashMap<>();
+        Map<Long, List<Piece>> withRests = new HashMap<>();
+        for (NavigableMap<Long, Piece> file : files.values()) {
+            List<Piece> place = new ArrayList<>();
+            for (Piece piece : file.values()) {
+                byKey.put(piece.key(listedBy), piece);
+                place = piece.track() == track ? withRests.computeIfAbsent(piece.key(listedBy), _ -> new ArrayList<>()) : place;
+                if (piece.track() == track || isAsset(piece)) {
+                    place.add(piece);
+                }
             }
-        }));
-        Map<Content, Piece> lastPlaces = new HashMap<>();
-        List<Piece> kept = new ArrayList<>();
-        for (Piece piece : played) {
-            long key = piece.key(listedBy);
-            Content content = contents.get(key);
-            Piece earlier = content == null ? null : lastPlaces.get(content);
-            boolean isMpds = inMpd.contains(key);
-            if (earlier == null
-                    || inMpd.contains(earlier.key(listedBy)) == isMpds
-                    || inPlaylist.containsAll(List.of(earlier.key(listedBy), key))) {
-                kept.add(piece);
-                Optional.ofNullable(content).ifPresent(own -> lastPlaces.put(own, piece));
-                continue;
-            }
-            // What only the copy's manifest has had before it comes before the first place too.
-            int first = kept.lastIndexOf(earlier);
-            int from = kept.size();
-            while (from > first + 1
-                    && inMpd.contains(kept.get(from - 1).key(listedBy)) == isMpds
-                    && inPlaylist.contains(kept.get(from - 1).key(listedBy)) != isMpds) {
-                from--;
-            }
-            Collections.rotate(kept.subList(first, kept.size()), kept.size() - from);
         }
-        return kept;
+        Set<Long> listed = row.stream().map(piece -> piece.key(listedBy)).collect(Collectors.toSet());
+        Map<Long, Integer> editions = new HashMap<>();
+        row.forEach(piece -> editions.putIfAbsent(piece.checksum(), editionOf(piece)));
+        boolean followsOn = !Collections.disjoint(given, listed);
+        return (followsOn ? given : numbered).stream()
+                .takeWhile(key -> !listed.contains(key))
+                .flatMap(key -> followsOn ? Stream.ofNullable(byKey.get(key)) : withRests.getOrDefault(key, List.of()).stream())
+                .filter(piece -> Objects.requireNonNullElse(editions.get(piece.checksum()), editionOf(piece)) == editionOf(piece))
+                .toList();
+    }
+
+    private int editionOf(Piece piece) {
+        return SegmentKey.title(piece.key(listedBy));
     }
 
     /** Between holes, the first stretch that has some of what was given, or else the newest. */
@@ -226,7 +213,8 @@ public final class LiveOrder {
         }
     }
 
-    private void placeAll(TitleIndex index, PageReader pages) throws IOException, InterruptedException {
+    /** The track's pieces as its manifest has them, with those that are promised or on the asset track. */
+    private List<Piece> rowOf(TitleIndex index, PageReader pages, List<Long> numbered) throws IOException, InterruptedException {
         index.files().forEach(this::add);
         for (FilePage page : index.pages().files()) {
             if (isOn(page, track) || isOn(page, TrackLayout.ASSET_TRACK)) {
@@ -235,32 +223,27 @@ public final class LiveOrder {
         }
         Map<String, Piece> texts = new HashMap<>();
         index.pages().texts().forEach(page -> texts.put(page.id(), page.piece()));
-        for (var manifest : index.playlists().entrySet()) {
+        List<Piece> best = List.of();
+        int furthest = -1;
+        for (var manifest : new TreeMap<>(index.playlists()).entrySet()) {
             String path = manifest.getKey();
             String text = filled(manifest.getValue(), texts, pages);
-            if (TitleIndex.isMpd(text)) {
-                place(timedIn(text));
+            boolean isMpd = TitleIndex.isMpd(text);
+            List<Piece> row = isMpd ? timedIn(text) : listedIn(path, text, index.notes().containsKey(TitleIndex.PROMISE_NOTE + path));
+            int last = row.reversed().stream()
+                    .filter(piece -> piece.track() == track && !promised.contains(piece))
+                    .limit(1)
+                    .mapToInt(piece -> numbered.indexOf(piece.key(listedBy)) + (isMpd ? 0 : MOST_BEHIND))
+                    .findAny()
+                    .orElse(-1);
+            if (last > furthest) {
+                furthest = last;
+                best = row;
+                afterHoles.clear();
                 findHoles(path, text, index.notes().get(TitleIndex.OWED_NOTE + path));
-            } else {
-                List<Piece> row = listedIn(path, text, index.notes().containsKey(TitleIndex.PROMISE_NOTE + path));
-                row.stream()
-                        .filter(piece -> piece.track() == track)
-                        .forEach(piece -> inPlaylist.add(piece.key(listedBy)));
-                place(row);
             }
         }
-        if (!inPlaylist.isEmpty()) {
-            afterHoles.clear(); // It lists what the MPD owes.
-        }
-        // Files stay for a while after they have left their playlist. What comes before a first segment there may be a
-        // map.
-        for (NavigableMap<Long, Piece> file : files.values()) {
-            file.entrySet().stream()
-                    .filter(piece -> piece.getValue().track() == track)
-                    .findFirst()
-                    .ifPresent(first ->
-                            place(List.copyOf(file.tailMap(first.getKey()).values())));
-        }
+        return best.stream().filter(piece -> piece.track() == track || isAsset(piece)).toList();
     }
 
     private void findHoles(String path, String mpd, @Nullable String owed) throws IOException {
@@ -273,27 +256,6 @@ public final class LiveOrder {
     private void add(String name, List<Piece> pieces) {
         pieces.forEach(
                 piece -> files.computeIfAbsent(name, _ -> new TreeMap<>()).put(Math.max(0, piece.offset()), piece));
-    }
-
-    /** Of pieces in playing order, puts each that is promised or on the asset track after the one before it, or else before the first on the track. */
-    private void place(List<Piece> row) {
-        List<Piece> place = null;
-        List<Piece> leading = new ArrayList<>();
-        for (Piece piece : row) {
-            if (piece.track() == track && !promised.contains(piece)) {
-                place = places.computeIfAbsent(piece.key(listedBy), _ -> new ArrayList<>(List.of(piece)));
-                place.addAll(0, leading.stream().filter(this::takeAsset).toList());
-                leading.clear();
-            } else if (place == null) {
-                leading.add(piece);
-            } else if (takeAsset(piece)) {
-                place.add(piece);
-            }
-        }
-    }
-
-    private boolean takeAsset(Piece piece) {
-        return (isAsset(piece) || promised.contains(piece)) && placedAssets.add(piece.key(listedBy));
     }
 
     /** A promised segment's sequence number is counted back from the next that is on the track. */
@@ -341,15 +303,22 @@ public final class LiveOrder {
         return file != null && from < end ? List.copyOf(file.subMap(from, end).values()) : List.of();
     }
 
-    /** Periods that have left it come first. The others' ids need not count up. */
+    /** With what has slid out of its first period. Any other may have been cut short at its start. Their ids need not count up. */
     private List<Piece> timedIn(String mpd) {
         Map<String, Integer> positions = new HashMap<>();
+        Map<String, Long> starts = new HashMap<>();
+        for (Matcher first = FIRST_TIME.matcher(mpd); first.find(); ) {
+            if (Integer.parseInt(first.group(2)) == track) {
+                starts.put(first.group(1), starts.isEmpty() ? 0 : Long.parseLong(first.group(3)));
+                positions.put(first.group(1), first.start());
+            }
+        }
         return files.keySet().stream()
                 .map(TIMED::matcher)
-                .filter(name -> name.matches() && Integer.parseInt(name.group(2)) == track)
-                .sorted(Comparator.<Matcher>comparingInt(name -> positions.computeIfAbsent(
-                                name.group(1), id -> mpd.indexOf(TrackLayout.LIVE_MPD_FOLDER + id + "/")))
-                        .thenComparingLong(name -> Long.parseLong(name.group(1)))
+                .filter(name -> name.matches()
+                        && Integer.parseInt(name.group(2)) == track
+                        && Long.parseLong(name.group(3)) >= starts.getOrDefault(name.group(1), Long.MAX_VALUE))
+                .sorted(Comparator.<Matcher>comparingInt(name -> positions.getOrDefault(name.group(1), 0))
                         .thenComparingLong(name -> Long.parseLong(name.group(3))))
                 .flatMap(name -> Stream.ofNullable(files.get(name.group())))
                 .flatMap(file -> file.values().stream())

@@ -264,7 +264,7 @@ final class LivePlaylist {
     }
 
     boolean hasSegments() {
-        return window.newest() != null;
+        return window.hasContent();
     }
 
     /** Whether it has ever had a segment. Its window may since have filled with gaps. */

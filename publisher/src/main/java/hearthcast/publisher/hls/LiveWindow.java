@@ -221,6 +221,7 @@ final class LiveWindow {
     private Splice sealedSequel = new Splice();
     private Skipped sealedDates = new Skipped();
     private long sealedMs;
+    private boolean hasSealedContent;
 
     /** The encoder's number of the first segment in this run's last playlist, before that was abridged. */
     private long listedFrom = -1;
@@ -279,6 +280,11 @@ final class LiveWindow {
     synchronized Placed newest() {
         Entry entry = newestEntry();
         return entry == null ? null : entry.uri.placed;
+    }
+
+    /** Whether some segment is no gap. */
+    synchronized boolean hasContent() {
+        return hasSealedContent || newestEntry() != null;
     }
 
     /** Whether a segment that players have had under this number is still there. */
@@ -580,6 +586,7 @@ final class LiveWindow {
             sealed.add(entry);
             sealedDates.add(entry.lines, entry.segment.durationMs());
             sealedMs += entry.segment.durationMs();
+            hasSealedContent |= entry.uri.placed != null;
             entry.files().forEach(placed -> title.files.seal(placed, true));
         }
         run = List.copyOf(run.subList(older.size() - carried.size(), run.size()));
@@ -612,6 +619,7 @@ final class LiveWindow {
         sealedSequel = new Splice();
         sealedDates = new Skipped();
         sealedMs = 0;
+        hasSealedContent = false;
         return entries;
     }
 
