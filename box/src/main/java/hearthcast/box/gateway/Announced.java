@@ -12,16 +12,15 @@ final class Announced {
 
     private final SequencedMap<Name, PartName> firstParts = new LinkedHashMap<>();
 
-    /** @param before the name of the segment that it follows */
-    synchronized void add(long programme, String before, PartName first) {
-        firstParts.putLast(new Name(programme, before), first);
+    synchronized void add(long programme, String file, PartName first) {
+        firstParts.putLast(new Name(programme, file), first);
         if (firstParts.size() > MOST) {
             firstParts.pollFirstEntry();
         }
     }
 
-    synchronized boolean hasOneAfter(long programme, String before) {
-        return firstParts.containsKey(new Name(programme, before));
+    synchronized boolean has(long programme, String file) {
+ return firstParts.containsKey(new Name(programme, file));
     }
 
     synchronized boolean hasAny(long programme) {

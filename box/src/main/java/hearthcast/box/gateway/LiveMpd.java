@@ -100,6 +100,10 @@ final class LiveMpd {
             return template.getAttribute("media").replace("$Time$", Long.toString(end(run) - number(run, "d")));
         }
 
+        String nextUri() {
+            return template.getAttribute("media").replace("$Time$", Long.toString(end(runs(template).getLast())));
+        }
+
         /** Those that would have come next before each hole, and at its end. */
         Stream<String> urisAtBreaks() {
             List<Element> runs = runs(template);

@@ -111,7 +111,9 @@ final class LowLatency {
                     .brink(file);
         }
         if (brink == null || brink.before() == null) {
-            return brink == null ? null : new Found.NoContent();
+            // What came before it may have left the window.
+            boolean isGap = brink != null || (announced.has(title.programme(), file) && vigil.anyIndex(patience).hasPassedOver(file));
+            return isGap ? new Found.NoContent() : null;
         } else if (titles.laterEditionFor(title, target) == null) {
             throw Patience.exhausted();
         }

@@ -1,5 +1,6 @@
 package hearthcast.publisher.channel;
 
+import hearthcast.publisher.live.Stowage;
 import hearthcast.BadInput;
 import hearthcast.client.index.MixedTracks;
 import hearthcast.client.index.Pages;
@@ -658,8 +659,9 @@ public final class LiveStream {
             notes.put(IndexAge.LATE_NOTE, Long.toString(lateMs));
         }
         if (prologue != null && prologue.lacksBeginning()) {
-            long listedMs =
-                    durations(texts).mapToLong(all -> (long) all.getSum()).max().orElse(0);
+            Map<String, String> whole = new HashMap<>(texts);
+            whole.replaceAll((path, text) -> Stowage.expand(text, live.stowage.pagesOf(path)));
+            long listedMs = durations(whole).mapToLong(all -> (long) all.getSum()).max().orElse(0);
             prologue = prologue.begun(new Prologue.Beginning(
                     listing().title().id(), listedMs + lateMs, env.calendar().millis(), clocks));
         }

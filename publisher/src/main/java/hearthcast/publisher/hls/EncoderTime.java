@@ -84,10 +84,7 @@ final class EncoderTime {
         return at;
     }
 
-    /** Of the newest segment that was listed. */
-    long ageMs() {
-        return calendar.millis() - madeMs;
-    }
+    
 
     /** Of the segment before these, which are the last that are listed. */
     long madeMs(List<Segment> later) {

@@ -204,7 +204,7 @@ public final class HlsJoint {
         // As at a takeover, what is left of a segment has to be worth its repeat.
         long byClocksMs = Math.min(joint.overlapMs, durationMs(pair.after) - joint.endsApartMs)
                 + pair.before.getLast().durationMs / 4;
-        return pair.overlapByBytesMs(byClocksMs)
+return pair.overlapByBytesMs(byClocksMs)
                 .or(() -> pairs.stream()
                         .flatMap(other -> other.overlapByBytesMs(Long.MIN_VALUE).stream()
                                 .map(itsMs -> itsMs + Math.min(

@@ -121,8 +121,10 @@ public final class LiveHls implements LiveManifest {
             for (LivePlaylist one : due) {
                 changed |= one.look(imports, takes.test(one), nowMs);
             }
-            // A new run is placed by those that go on, and pictures decide on a seam.
-            due.sort(Comparator.comparing(LivePlaylist::isRestarting).thenComparing(one -> !one.seams().hasPictures()));
+            // A new run is placed by those that go on. Pictures decide on a seam, and the longest leaves room for all.
+            due.sort(Comparator.comparing((LivePlaylist one) -> one.newRunLength() > 0)
+                    .thenComparing(one -> !one.seams().hasPictures())
+                    .thenComparing(one -> -one.newRunLength()));
             for (LivePlaylist one : due) {
                 changed |= one.settle(takes.test(one), nowMs);
             }
@@ -341,11 +343,7 @@ public final class LiveHls implements LiveManifest {
                 LivePlaylist playlist =
                         newPlaylist(isTop ? top : new Watched(title, Reference.whole(Kind.PLAYLIST, path, null, path)));
                 playlist.adopt(text, from);
-                if (isNamed || playlist.keepsAll()) {
-                    awaited.put(path, playlist);
-                } else {
-                    playlist.seams().remove();
-                }
+                awaited.put(path, playlist);
             }
         });
     }

@@ -369,9 +369,9 @@ final class LivePlaylist {
         return changed;
     }
 
-    /** Whether the last {@link #look} found a new run. */
-    boolean isRestarting() {
-        return course == Course.RESTARTED;
+    /** How many segments the last {@link #look} found, if those are of a new run. Otherwise 0. */
+    int newRunLength() {
+        return course == Course.RESTARTED ? listed.size() : 0;
     }
 
     /** Takes what is new, if it is to, and tells whether players have more. */
@@ -673,7 +673,7 @@ final class LivePlaylist {
      * be out of sight, that had all that was made while the channel still moved.
      */
     private long hadBefore(Leap leap) {
-        boolean mayBeHad = leap.isBlind() && time.ageMs() > segmentMs * 5L / 4;
+        boolean mayBeHad = leap.isBlind() && !file.isFetched() && title.calendar.millis() - writtenMs() > segmentMs * 5L / 4;
         return Math.max(seams.adoptedByAny(), mayBeHad ? Objects.requireNonNull(window.last()).sequence() : Long.MIN_VALUE);
     }
 
@@ -707,19 +707,25 @@ final class LivePlaylist {
         }
         boolean isAllNew = (leap != null && leap.isWindowLost()) || (first >= past.next() && seams.isSameEncoder());
         long own = isAllNew ? first : first + time.firstMissed(listed, mostBacklogMs(true, nowMs));
-        return seams.level(own, first + listed.size() - 1, usualMs(), nowMs);
+        // A listing that is that old is of a run before the others', whatever its numbers.
+        return own > first + listed.size() ? own : seams.level(own, first + listed.size() - 1, usualMs(), nowMs);
     }
 
     /**
      * An encoder that restarts and appends gives its first segment the number of the one that it left unfinished. For players that is a
-     * new run, if they have had parts under that number, of this playlist or another: one with a discontinuity has none.
+     * new run, if they have had parts under that number, of this playlist or another.
      */
     private boolean abandonsParts(Playlist source) {
         if (leap != null || next < first || !Breaks.in(source).get((int) (next - first))) {
             return false;
         }
         Remnant remnant = track.remnant(adopted);
-        return (remnant != null && remnant.media().length > 0) || seams.hasAnotherBegunAt(next);
+        if (remnant == null || remnant.media().length == 0) {
+            return seams.hasAnotherBegunAt(next);
+        }
+        Reference segment = listed.get((int) (next - first)).reference();
+        Content content = segment == null ? null : track.tryRead(segment);
+        return content == null || !remnant.begins(content.bytes());
     }
 
     /** A listing that has none of the segments before these may be a restarted encoder's, however long it is. */

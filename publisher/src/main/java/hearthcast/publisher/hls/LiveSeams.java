@@ -444,6 +444,10 @@ final class LiveSeams {
                 timelessUntil = sequence;
             }
             long least = own.discontinuities + (rejoins && !start.isMarked ? 0 : 1);
+            if (rejoins && leader != null) {
+                // The encoder may number the two a segment apart, and still count alike.
+                least = Math.max(least, Math.min(start.discontinuities + own.added, leader.edge().discontinuities));
+            }
             long count = Math.max(
                     least,
                     leader != null
@@ -530,7 +534,8 @@ final class LiveSeams {
                                         : own.last < 0
                                                 ? !isOtherEncoder()
                                                 : (its.number > own.number && its.discontinuities > own.discontinuities)
-                                                        || its.seenMs > own.seenMs + segmentMs * 3L / 2);
+                                                        || (its.number > own.number + 1 && its.seenMs > own.seenMs)
+ || its.seenMs > own.seenMs + segmentMs * 3L / 2);
                         return hasGoneOn
                                 && its.last >= 0
                                 && lastAlike(its.segmentMs, segmentMs)

@@ -175,7 +175,7 @@ public final class LiveParts {
 
     private synchronized @Nullable Remnant ownRemnant(int track, int sequence) {
         Lane lane = lanes.get(track);
-        return lane == null ? null : Remnant.of(lane.series.unsettled(sequence));
+        return lane == null ? null : Remnant.of(lane.series.partsOf(sequence));
     }
 
     /** Sends nothing until it is {@linkplain #open opened}, and then only numbers that so many indexes did not cover. */

@@ -59,8 +59,8 @@ final class PartSeries {
     private final List<Parted> recent = new ArrayList<>();
     private long next;
 
-    /** The last segment whose number went to other content than its parts, and those. */
-    private Map.Entry<Integer, List<Made>> abandoned = Map.entry(-1, List.of());
+    /** The last segment that had parts and gets no more. The title's other manifest may never list it. */
+    private Map.Entry<Integer, List<Made>> closed = Map.entry(-1, List.of());
 
     /** @param ladder itself and the other rungs */
     PartSeries(long first, Supplier<List<PartSeries>> ladder, Out out) {
@@ -114,9 +114,8 @@ final class PartSeries {
                     && add(sequence, segment.places, rest(segment, content, shared, Math.min(restUs, longestUs)));
         }
         breakOff(sequence, segment);
-        if (shared < 0) {
-            abandoned = segment.parts.isEmpty() ? abandoned : Map.entry(sequence, List.copyOf(segment.parts));
-        } else if (isWhole) {
+        keep(sequence);
+ if (isWhole) {
             List<Stated> stated = segment.parts.stream()
                     .map(part -> new Stated(part.media().length, part.durationUs(), part.isIndependent()))
                     .toList();
@@ -143,10 +142,14 @@ final class PartSeries {
         return segment != null && (segment.last == Role.LAST || segment.places == usualPlaces() - 1);
     }
 
-    /** The parts so far of a segment that has not been settled, or whose number the title's other manifest has just given to another. */
-    List<Made> unsettled(int sequence) {
+    /** Those so far of a segment that is growing, or was the last to. */
+    List<Made> partsOf(int sequence) {
         Begun segment = begun.get(sequence);
-        return abandoned.getKey() == sequence ? abandoned.getValue() : segment == null ? List.of() : List.copyOf(segment.parts);
+        return closed.getKey() == sequence ? closed.getValue() : segment == null ? List.of() : List.copyOf(segment.parts);
+    }
+
+    private void keep(int sequence) {
+        closed = partsOf(sequence).isEmpty() ? closed : Map.entry(sequence, partsOf(sequence));
     }
 
     /** How long a segment is that has had its last part, or that the title's other manifest has taken. Otherwise -1. */
@@ -157,10 +160,10 @@ final class PartSeries {
 
     /** Another run of the encoder gets the sequence numbers from this one on. No index may lead to the parts that they have had. */
     void abandonFrom(int sequence) {
-        abandoned = unsettled(sequence).isEmpty() ? abandoned : Map.entry(sequence, unsettled(sequence));
-        NavigableMap<Integer, Begun> rest = begun.tailMap(sequence, true);
-        rest.forEach(this::breakOff);
-        rest.clear();
+        keep(sequence);
+        NavigableMap<Integer, Begun> abandoned = begun.tailMap(sequence, true);
+        abandoned.forEach(this::breakOff);
+        abandoned.clear();
     }
 
     /** The number that its next part gets. */

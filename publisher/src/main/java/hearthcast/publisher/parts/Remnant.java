@@ -1,5 +1,6 @@
 package hearthcast.publisher.parts;
 
+import java.util.Arrays;
 import hearthcast.BadInput;
 import hearthcast.client.index.TrackParts;
 import hearthcast.core.catalog.PartHeader;
@@ -22,6 +23,10 @@ public record Remnant(byte[] media, int durationMs) {
     /** Gives a part's content by its number, while origins have it. */
     interface Reader {
         byte @Nullable [] read(int number) throws IOException;
+    }
+
+    public boolean begins(byte[] content) {
+        return content.length >= media.length && Arrays.equals(media, 0, media.length, content, 0, media.length);
     }
 
     /** Null if there are no parts. */
