@@ -716,7 +716,7 @@ final class LivePlaylist {
      * new run, if they have had parts under that number, of this playlist or another.
      */
     private boolean abandonsParts(Playlist source) {
-        if (leap != null || next < first || !Breaks.in(source).get((int) (next - first))) {
+        if (leap != null || next < first || next >= first + listed.size() || !Breaks.in(source).get((int) (next - first))) {
             return false;
         }
         Remnant remnant = track.remnant(adopted);
