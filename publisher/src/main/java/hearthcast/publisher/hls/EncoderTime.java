@@ -86,6 +86,11 @@ final class EncoderTime {
 
     
 
+    /** That of a file of this date, or 0 if that is none or seems to be of another calendar. */
+    long ageMs(long writtenMs) {
+        return writtenMs > adoptedMs - Adoption.MOST_STALE_MS ? calendar.millis() - writtenMs : 0;
+    }
+
     /** Of the segment before these, which are the last that are listed. */
     long madeMs(List<Segment> later) {
         return madeMs - durationMs(later);

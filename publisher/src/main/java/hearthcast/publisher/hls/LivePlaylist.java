@@ -377,7 +377,7 @@ final class LivePlaylist {
     /** Takes what is new, if it is to, and tells whether players have more. */
     boolean settle(boolean takes, long nowMs) {
         boolean changed = false;
-        if (course == Course.OLD && track.isSubtitles() && !file.isFetched() && seams.lacksSeam()) {
+        if (course == Course.OLD && next >= 0 && track.isSubtitles() && !file.isFetched() && seams.lacksSeam()) {
             course = Course.RESTARTED; // Empty ones look like any that players have had.
         }
         Playlist source = latest;
@@ -673,7 +673,7 @@ final class LivePlaylist {
      * be out of sight, that had all that was made while the channel still moved.
      */
     private long hadBefore(Leap leap) {
-        boolean mayBeHad = leap.isBlind() && !file.isFetched() && title.calendar.millis() - writtenMs() > segmentMs * 5L / 4;
+        boolean mayBeHad = leap.isBlind() && time.ageMs(writtenMs()) > segmentMs * 5L / 4;
         return Math.max(seams.adoptedByAny(), mayBeHad ? Objects.requireNonNull(window.last()).sequence() : Long.MIN_VALUE);
     }
 
