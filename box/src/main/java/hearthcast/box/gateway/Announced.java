@@ -20,7 +20,7 @@ final class Announced {
     }
 
     synchronized boolean has(long programme, String file) {
- return firstParts.containsKey(new Name(programme, file));
+        return firstParts.containsKey(new Name(programme, file));
     }
 
     synchronized boolean hasAny(long programme) {
@@ -28,6 +28,8 @@ final class Announced {
     }
 
     synchronized boolean has(long programme, PartName first) {
-        return firstParts.entrySet().stream().anyMatch(one -> one.getKey().programme == programme && one.getValue().equals(first));
+        return firstParts.entrySet().stream()
+                .anyMatch(one ->
+                        one.getKey().programme == programme && one.getValue().equals(first));
     }
 }

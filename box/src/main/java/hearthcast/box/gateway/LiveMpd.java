@@ -101,7 +101,8 @@ final class LiveMpd {
         }
 
         String nextUri() {
-            return template.getAttribute("media").replace("$Time$", Long.toString(end(runs(template).getLast())));
+            return template.getAttribute("media")
+                    .replace("$Time$", Long.toString(end(runs(template).getLast())));
         }
 
         /** Those that would have come next before each hole, and at its end. */

@@ -112,7 +112,9 @@ final class LowLatency {
         }
         if (brink == null || brink.before() == null) {
             // What came before it may have left the window.
-            boolean isGap = brink != null || (announced.has(title.programme(), file) && vigil.anyIndex(patience).hasPassedOver(file));
+            boolean isGap = brink != null
+                    || (announced.has(title.programme(), file)
+                            && vigil.anyIndex(patience).hasPassedOver(file));
             return isGap ? new Found.NoContent() : null;
         } else if (titles.laterEditionFor(title, target) == null) {
             throw Patience.exhausted();

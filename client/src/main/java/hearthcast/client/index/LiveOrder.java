@@ -1,8 +1,5 @@
 package hearthcast.client.index;
 
-import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import hearthcast.client.index.Pages.FilePage;
 import hearthcast.client.index.Pages.TextPage;
 import hearthcast.core.catalog.SegmentKey;
@@ -16,11 +13,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +36,8 @@ public final class LiveOrder {
             Pattern.compile(TrackLayout.LIVE_MPD_FOLDER + "([0-9]{1,18})/([0-9]{1,4})/([0-9]{1,18})\\.\\w+");
 
     /** The same for the first that a timeline lists. */
-    private static final Pattern FIRST_TIME =
-            Pattern.compile(TrackLayout.LIVE_MPD_FOLDER + "([0-9]{1,18})/([0-9]{1,4})/\\$Time\\$[\\s\\S]*? t=\"([0-9]{1,18})\"");
+    private static final Pattern FIRST_TIME = Pattern.compile(
+            TrackLayout.LIVE_MPD_FOLDER + "([0-9]{1,18})/([0-9]{1,4})/\\$Time\\$[\\s\\S]*? t=\"([0-9]{1,18})\"");
 
     private static final Pattern VERSION = Pattern.compile("[?&]" + TrackLayout.VERSION_PARAMETER + "=([0-9]+)");
 
@@ -93,7 +92,8 @@ public final class LiveOrder {
         List<Piece> row = order.rowOf(index, pages, numbered);
         Set<Long> used = new HashSet<>(numbered);
         List<Piece> played = new ArrayList<>();
-        for (Piece piece : Stream.concat(order.before(row, numbered, before).stream(), row.stream()).toList()) {
+        for (Piece piece : Stream.concat(order.before(row, numbered, before).stream(), row.stream())
+                .toList()) {
             dropRests(played, -piece.offset());
             if (!order.promised.contains(piece) || !used.contains(piece.key(listedBy))) {
                 played.add(piece);
@@ -114,9 +114,14 @@ public final class LiveOrder {
     /** Whether one manifest has put each file on the track once, and in turn. */
     private static boolean isPlain(TitleIndex index, List<Long> numbered) {
         return !index.owesPast()
-                && index.playlists().values().stream().map(TitleIndex::isMpd).distinct().count() < 2
+                && index.playlists().values().stream()
+                                .map(TitleIndex::isMpd)
+                                .distinct()
+                                .count()
+                        < 2
                 && IntStream.range(1, numbered.size())
-                        .allMatch(at -> SegmentKey.sequence(numbered.get(at - 1)) < SegmentKey.sequence(numbered.get(at)))
+                        .allMatch(
+                                at -> SegmentKey.sequence(numbered.get(at - 1)) < SegmentKey.sequence(numbered.get(at)))
                 && index.files().keySet().stream().noneMatch(name -> name.contains("//"))
                 && index.files().values().stream().flatMap(List::stream).noneMatch(LiveOrder::isAsset)
                 && index.pages().files().stream()
@@ -134,7 +139,9 @@ public final class LiveOrder {
             List<Piece> place = new ArrayList<>();
             for (Piece piece : file.values()) {
                 byKey.put(piece.key(listedBy), piece);
-                place = piece.track() == track ? withRests.computeIfAbsent(piece.key(listedBy), _ -> new ArrayList<>()) : place;
+                place = piece.track() == track
+                        ? withRests.computeIfAbsent(piece.key(listedBy), _ -> new ArrayList<>())
+                        : place;
                 if (piece.track() == track || isAsset(piece)) {
                     place.add(piece);
                 }
@@ -144,11 +151,15 @@ public final class LiveOrder {
         Map<Long, Integer> editions = new HashMap<>();
         row.forEach(piece -> editions.putIfAbsent(piece.checksum(), editionOf(piece)));
         boolean followsOn = !Collections.disjoint(given, listed);
-        return (followsOn ? given : numbered).stream()
-                .takeWhile(key -> !listed.contains(key))
-                .flatMap(key -> followsOn ? Stream.ofNullable(byKey.get(key)) : withRests.getOrDefault(key, List.of()).stream())
-                .filter(piece -> Objects.requireNonNullElse(editions.get(piece.checksum()), editionOf(piece)) == editionOf(piece))
-                .toList();
+        return (followsOn ? given : numbered)
+                .stream()
+                        .takeWhile(key -> !listed.contains(key))
+                        .flatMap(key -> followsOn
+                                ? Stream.ofNullable(byKey.get(key))
+                                : withRests.getOrDefault(key, List.of()).stream())
+                        .filter(piece -> Objects.requireNonNullElse(editions.get(piece.checksum()), editionOf(piece))
+                                == editionOf(piece))
+                        .toList();
     }
 
     private int editionOf(Piece piece) {
@@ -214,7 +225,8 @@ public final class LiveOrder {
     }
 
     /** The track's pieces as its manifest has them, with those that are promised or on the asset track. */
-    private List<Piece> rowOf(TitleIndex index, PageReader pages, List<Long> numbered) throws IOException, InterruptedException {
+    private List<Piece> rowOf(TitleIndex index, PageReader pages, List<Long> numbered)
+            throws IOException, InterruptedException {
         index.files().forEach(this::add);
         for (FilePage page : index.pages().files()) {
             if (isOn(page, track) || isOn(page, TrackLayout.ASSET_TRACK)) {
@@ -229,7 +241,9 @@ public final class LiveOrder {
             String path = manifest.getKey();
             String text = filled(manifest.getValue(), texts, pages);
             boolean isMpd = TitleIndex.isMpd(text);
-            List<Piece> row = isMpd ? timedIn(text) : listedIn(path, text, index.notes().containsKey(TitleIndex.PROMISE_NOTE + path));
+            List<Piece> row = isMpd
+                    ? timedIn(text)
+                    : listedIn(path, text, index.notes().containsKey(TitleIndex.PROMISE_NOTE + path));
             int last = row.reversed().stream()
                     .filter(piece -> piece.track() == track && !promised.contains(piece))
                     .limit(1)
@@ -243,7 +257,9 @@ public final class LiveOrder {
                 findHoles(path, text, index.notes().get(TitleIndex.OWED_NOTE + path));
             }
         }
-        return best.stream().filter(piece -> piece.track() == track || isAsset(piece)).toList();
+        return best.stream()
+                .filter(piece -> piece.track() == track || isAsset(piece))
+                .toList();
     }
 
     private void findHoles(String path, String mpd, @Nullable String owed) throws IOException {

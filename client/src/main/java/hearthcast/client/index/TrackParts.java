@@ -29,8 +29,6 @@ public record TrackParts(int targetUs, List<Parted> recent, int nextSegment, int
      */
     public static final String CHUNKED_NOTE = "chunked ";
 
-    
-
     /** Before a track's number. */
     private static final String NOTE = "parts ";
 

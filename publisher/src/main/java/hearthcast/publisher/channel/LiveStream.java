@@ -1,6 +1,5 @@
 package hearthcast.publisher.channel;
 
-import hearthcast.publisher.live.Stowage;
 import hearthcast.BadInput;
 import hearthcast.client.index.MixedTracks;
 import hearthcast.client.index.Pages;
@@ -21,6 +20,7 @@ import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack;
+import hearthcast.publisher.live.Stowage;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.Mpd;
 import hearthcast.publisher.read.PlaylistReader;
@@ -189,9 +189,10 @@ public final class LiveStream {
     @Nullable
     LiveStream reunite(Reunion reunion, Supplier<LiveStream> streams, Destination destination, long nowMs)
             throws IOException {
-        Reunion.Outcome outcome = prologue == null || source.hasEnded() || source.isInTurn() || !prologue.equals(Prologue.of(lastIndex()))
-                ? null
-                : reunion.poll(live, listing().title().id(), Objects.requireNonNull(last), nowMs);
+        Reunion.Outcome outcome =
+                prologue == null || source.hasEnded() || source.isInTurn() || !prologue.equals(Prologue.of(lastIndex()))
+                        ? null
+                        : reunion.poll(live, listing().title().id(), Objects.requireNonNull(last), nowMs);
         if (outcome == null) {
             return null;
         }
@@ -649,7 +650,6 @@ public final class LiveStream {
                     texts,
                     path -> live.stowage.segmentsMarked(path, texts.getOrDefault(path, "")),
                     live.parts.stated(listing().title(), current, indexes.next())));
-            
         }
         notes.put(TERM_NOTE, Integer.toString(isListed ? term : 0));
         if (!clocks.isEmpty()) {
@@ -661,7 +661,8 @@ public final class LiveStream {
         if (prologue != null && prologue.lacksBeginning()) {
             Map<String, String> whole = new HashMap<>(texts);
             whole.replaceAll((path, text) -> Stowage.expand(text, live.stowage.pagesOf(path)));
-            long listedMs = durations(whole).mapToLong(all -> (long) all.getSum()).max().orElse(0);
+            long listedMs =
+                    durations(whole).mapToLong(all -> (long) all.getSum()).max().orElse(0);
             prologue = prologue.begun(new Prologue.Beginning(
                     listing().title().id(), listedMs + lateMs, env.calendar().millis(), clocks));
         }

@@ -1,9 +1,5 @@
 package hearthcast.publisher.dash;
 
-import hearthcast.publisher.read.Representation.Address;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.index.MpdEvents;
@@ -17,13 +13,17 @@ import hearthcast.publisher.read.Locator;
 import hearthcast.publisher.read.Mpd;
 import hearthcast.publisher.read.PublishedNames;
 import hearthcast.publisher.read.Representation;
+import hearthcast.publisher.read.Representation.Address;
 import hearthcast.publisher.read.Representation.Slot;
 import hearthcast.publisher.read.Xml;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +108,11 @@ public final class DashJoint {
         long byDatesMs = earlier.startMs() - startMs;
         long byAgesMs = endMs(later) - joint.endsApartMs - endMs(earlier);
         boolean agree = byDatesMs <= byAgesMs + AGES_ERR_MS && byDatesMs >= byAgesMs - LiveBacklog.MOST_MS;
-        return agree || !Collections.disjoint(contents(earlier, joint.earlier, byDatesMs), contents(later, joint.later, 0)) ? byDatesMs : byAgesMs;
+        return agree
+                        || !Collections.disjoint(
+                                contents(earlier, joint.earlier, byDatesMs), contents(later, joint.later, 0))
+                ? byDatesMs
+                : byAgesMs;
     }
 
     /** The time and the checksum of each segment of sound or pictures. */
@@ -116,7 +120,9 @@ public final class DashJoint {
         Set<List<Long>> contents = new HashSet<>();
         for (Representation one : mpd.paced()) {
             for (Slot slot : slotsOf(one)) {
-                index.files().getOrDefault(nameOf(mpd, one.address(slot)), List.of()).forEach(piece -> contents.add(List.of(one.startMs(slot) + shiftMs, piece.checksum())));
+                index.files()
+                        .getOrDefault(nameOf(mpd, one.address(slot)), List.of())
+                        .forEach(piece -> contents.add(List.of(one.startMs(slot) + shiftMs, piece.checksum())));
             }
         }
         return contents;

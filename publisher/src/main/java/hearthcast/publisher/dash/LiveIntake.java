@@ -232,7 +232,9 @@ final class LiveIntake {
         }
         Overrun overrun = source.overrun;
         Series earlier = overrun == null ? null : Overrun.continued(overrun.period(), lane, read, startMs);
-        int had = (int) slots.stream().takeWhile(slot -> earlier != null && slot.time() + slot.duration() / 2 < earlier.end()).count();
+        int had = (int) slots.stream()
+                .takeWhile(slot -> earlier != null && slot.time() + slot.duration() / 2 < earlier.end())
+                .count();
         if (had > 0) {
             pass(lane, read.part(), had);
             return true;
@@ -245,7 +247,8 @@ final class LiveIntake {
                 LivePeriod.Cut cut = new LivePeriod.Cut(slot.time(), slot.duration(), placed, false);
                 if (overrun == null || timeline.middleMs(one, slot) > overrun.untilMs()) {
                     LivePeriod period = timeline.carrierOf(source, one, slot);
-                    Series series = Objects.requireNonNullElseGet(period.series.get(one.key()), () -> open(period, lane, read));
+                    Series series =
+                            Objects.requireNonNullElseGet(period.series.get(one.key()), () -> open(period, lane, read));
                     period.add(series, cut);
                     series.goesOn = one.endMs(slot) < one.period().endMs() - Ladder.ALIGNMENT_MS;
                 } else if (earlier != null) {
@@ -288,7 +291,9 @@ final class LiveIntake {
                     .filter(series -> Overrun.isGrowing(series, title.parts))
                     .map(series -> series.lane)
                     .toList();
-            if (source.overrun == null && !growing.contains(lane) && growing.stream().anyMatch(other -> isComing(other, source))) {
+            if (source.overrun == null
+                    && !growing.contains(lane)
+                    && growing.stream().anyMatch(other -> isComing(other, source))) {
                 return false;
             }
         }
@@ -297,7 +302,8 @@ final class LiveIntake {
     }
 
     private boolean isComing(LiveLane lane, SourcePeriod source) {
-        return !failing.contains(lane) && wanted.getOrDefault(lane, List.of()).stream().anyMatch(part -> part.source() == source);
+        return !failing.contains(lane)
+                && wanted.getOrDefault(lane, List.of()).stream().anyMatch(part -> part.source() == source);
     }
 
     /** Puts them on the lane's track. A run does not start with gaps. */

@@ -403,8 +403,11 @@ final class LiveTimeline {
     }
 
     /** The players' last period, if it is of this run and the source's would follow it. */
-    @Nullable LivePeriod periodBefore(SourcePeriod source) {
-        return isSplicing || source.carrier != null || players.periods().isEmpty() ? null : players.periods().getLast();
+    @Nullable
+    LivePeriod periodBefore(SourcePeriod source) {
+        return isSplicing || source.carrier != null || players.periods().isEmpty()
+                ? null
+                : players.periods().getLast();
     }
 
     /** The players' period for the source's. One that follows an earlier run, or a skip, starts where its segments do. */
@@ -412,7 +415,9 @@ final class LiveTimeline {
         LivePeriod carrier = source.carrier;
         if (carrier == null) {
             long ownMs = one.period().startMs() + shiftMs;
-            boolean isCut = isSplicing || source.overrun != null || (source.floorMs > ownMs && !players.periods().isEmpty());
+            boolean isCut = isSplicing
+                    || source.overrun != null
+                    || (source.floorMs > ownMs && !players.periods().isEmpty());
             long startMs = Math.max(isCut ? startMs(one, first) : ownMs, splicedMs);
             carrier = players.open(startMs, one.siblings());
             carrier.cutMs = startMs - ownMs;

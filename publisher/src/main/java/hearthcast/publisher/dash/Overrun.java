@@ -1,7 +1,6 @@
 package hearthcast.publisher.dash;
 
 import hearthcast.publisher.dash.LiveLane.Read;
-
 import hearthcast.publisher.dash.LivePeriod.Series;
 import hearthcast.publisher.live.LiveFiles.Placed;
 import hearthcast.publisher.parts.LiveParts;
@@ -25,14 +24,15 @@ record Overrun(LivePeriod period, long untilMs) {
         if (series == null) {
             return null;
         }
-        int growingMs = isGrowing(series, parts) ? read.ready().getFirst().segment().durationMs() : 0;
+        int growingMs =
+                isGrowing(series, parts) ? read.ready().getFirst().segment().durationMs() : 0;
         long untilMs = period.startMs + series.endMs() + growingMs;
         return untilMs > startMs + Ladder.ALIGNMENT_MS ? new Overrun(period, untilMs) : null;
     }
 
     /** Whether a gateway may have listed the segment after its last. */
     static boolean isGrowing(Series series, LiveParts parts) {
-        
+
         return series.goesOn && parts.mayHaveHadParts(series.track, series.lastSequence() + 1);
     }
 

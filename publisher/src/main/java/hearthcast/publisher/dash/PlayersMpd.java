@@ -1,9 +1,9 @@
 package hearthcast.publisher.dash;
 
-import hearthcast.client.index.TrackParts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackParts;
 import hearthcast.client.index.Uris;
 import hearthcast.publisher.dash.LivePeriod.Series;
 import hearthcast.publisher.live.Leap;
@@ -257,7 +257,9 @@ final class PlayersMpd {
             period.isOffered = true;
             periods.add(period);
             representations.forEach(one -> adopt(period, one, lanes, isLate));
-            period.series.values().forEach(one -> one.goesOn = TrackParts.lastChunked(notes, one.track) > one.lastSequence());
+            period.series
+                    .values()
+                    .forEach(one -> one.goesOn = TrackParts.lastChunked(notes, one.track) > one.lastSequence());
         });
     }
 
@@ -367,7 +369,9 @@ final class PlayersMpd {
     private void noteChunked(LivePeriod last) {
         for (Series one : last.series.values()) {
             int sequence = one.lastSequence() + (one.goesOn && last == periods.getLast() ? 1 : 0);
-            title.notes.compute(TrackParts.CHUNKED_NOTE + one.track, (_, _) -> title.parts.partMs(one.track) == 0 ? null : Integer.toString(sequence));
+            title.notes.compute(
+                    TrackParts.CHUNKED_NOTE + one.track,
+                    (_, _) -> title.parts.partMs(one.track) == 0 ? null : Integer.toString(sequence));
         }
     }
 

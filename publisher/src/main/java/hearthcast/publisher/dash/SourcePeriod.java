@@ -38,7 +38,8 @@ final class SourcePeriod {
     boolean followsAnother;
 
     /** Null if players have had none of its time in an earlier period, or until that {@link #isPlaced}. */
-    @Nullable Overrun overrun;
+    @Nullable
+    Overrun overrun;
 
     /** Whether it is settled where it begins for players. */
     boolean isPlaced;

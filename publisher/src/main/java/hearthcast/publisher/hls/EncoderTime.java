@@ -84,8 +84,6 @@ final class EncoderTime {
         return at;
     }
 
-    
-
     /** That of a file of this date, or 0 if that is none or seems to be of another calendar. */
     long ageMs(long writtenMs) {
         return writtenMs > adoptedMs - Adoption.MOST_STALE_MS ? calendar.millis() - writtenMs : 0;

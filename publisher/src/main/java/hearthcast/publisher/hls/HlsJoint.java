@@ -1,8 +1,5 @@
 package hearthcast.publisher.hls;
 
-import java.util.Optional;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
@@ -22,8 +19,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +60,10 @@ public final class HlsJoint {
 
         /** A slate or an ad comes again and again, so those may say little more than the clocks do. */
         Optional<Long> overlapByBytesMs(long byClocksMs) {
-            int known = before.size() - (int) before.reversed().stream().takeWhile(one -> one.piece == null).count();
+            int known = before.size()
+                    - (int) before.reversed().stream()
+                            .takeWhile(one -> one.piece == null)
+                            .count();
             Map<Long, Long> counts = Stream.concat(before.stream(), after.stream())
                     .collect(Collectors.groupingBy(Shown::mark, Collectors.counting()));
             Long overlapMs = null;
@@ -71,7 +73,10 @@ public final class HlsJoint {
                 atMs += one.durationMs;
                 if (one.mark() == before.get(known - 1).mark()
                         && (atMs <= byClocksMs + (long) APART * one.durationMs
-                                || areOne(before.subList(0, known).reversed(), after.subList(0, at + 1).reversed(), counts))) {
+                                || areOne(
+                                        before.subList(0, known).reversed(),
+                                        after.subList(0, at + 1).reversed(),
+                                        counts))) {
                     overlapMs = atMs;
                 }
             }
@@ -193,7 +198,8 @@ public final class HlsJoint {
                 pairs.add(new Pair(former, before, playlist, after, 0, isTelling));
             }
         });
-        pairs.replaceAll(pair -> new Pair(pair.earlier, pair.before, pair.later, pair.after, overlapMs(pair), pair.isTelling));
+        pairs.replaceAll(
+                pair -> new Pair(pair.earlier, pair.before, pair.later, pair.after, overlapMs(pair), pair.isTelling));
     }
 
     /** By its bytes, if one encoder made both, or else by those of another rendition, or by the clocks. */
@@ -204,12 +210,13 @@ public final class HlsJoint {
         // As at a takeover, what is left of a segment has to be worth its repeat.
         long byClocksMs = Math.min(joint.overlapMs, durationMs(pair.after) - joint.endsApartMs)
                 + pair.before.getLast().durationMs / 4;
-return pair.overlapByBytesMs(byClocksMs)
+        return pair.overlapByBytesMs(byClocksMs)
                 .or(() -> pairs.stream()
                         .flatMap(other -> other.overlapByBytesMs(Long.MIN_VALUE).stream()
-                                .map(itsMs -> itsMs + Math.min(
-                                        durationMs(pair.before) - durationMs(other.before),
-                                        durationMs(pair.after) - durationMs(other.after))))
+                                .map(itsMs -> itsMs
+                                        + Math.min(
+                                                durationMs(pair.before) - durationMs(other.before),
+                                                durationMs(pair.after) - durationMs(other.after))))
                         .min(Long::compare))
                 .orElse(byClocksMs);
     }

@@ -1,6 +1,5 @@
 package hearthcast.publisher.hls;
 
-import java.util.Comparator;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Track;
 import hearthcast.origin.format.FileRole;
@@ -24,6 +23,7 @@ import hearthcast.publisher.read.Rendition.Grade;
 import hearthcast.publisher.read.Variants;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -567,8 +567,9 @@ final class LivePlaylist {
     private boolean take(Playlist source, long nowMs) {
         long last = first + listed.size() - 1;
         boolean abandons = course == Course.CONTINUES && abandonsParts(source);
-        boolean restarted = course == Course.RESTARTED || abandons
- || (adopted && !listed.isEmpty() && last >= next && seams.isOverruled(last, usualMs(), nowMs));
+        boolean restarted = course == Course.RESTARTED
+                || abandons
+                || (adopted && !listed.isEmpty() && last >= next && seams.isOverruled(last, usualMs(), nowMs));
         boolean isNewRun = restarted;
         long level = level(isNewRun, nowMs);
         long oldest = Math.clamp(restarted && adopted ? withLag(source, level) : level, first, last + 1);
@@ -593,7 +594,8 @@ final class LivePlaylist {
         }
         boolean hasContent = ready.stream().anyMatch(one -> one.content() != null);
         if (restarted && !abandons) {
- history.giveUp(); } else if (ready.isEmpty()) {
+            history.giveUp();
+        } else if (ready.isEmpty()) {
             history.fill(source, nowMs);
             // An index is dear, so what is filled in usually waits for the one that the next segment brings.
             shown &= !window.hasUnshown() || (history.owes() && nowMs - shownMs < SHOW_PAST_MS);
@@ -674,7 +676,9 @@ final class LivePlaylist {
      */
     private long hadBefore(Leap leap) {
         boolean mayBeHad = leap.isBlind() && time.ageMs(writtenMs()) > segmentMs * 5L / 4;
-        return Math.max(seams.adoptedByAny(), mayBeHad ? Objects.requireNonNull(window.last()).sequence() : Long.MIN_VALUE);
+        return Math.max(
+                seams.adoptedByAny(),
+                mayBeHad ? Objects.requireNonNull(window.last()).sequence() : Long.MIN_VALUE);
     }
 
     /** The window has these now. */
@@ -716,7 +720,10 @@ final class LivePlaylist {
      * new run, if they have had parts under that number, of this playlist or another.
      */
     private boolean abandonsParts(Playlist source) {
-        if (leap != null || next < first || next >= first + listed.size() || !Breaks.in(source).get((int) (next - first))) {
+        if (leap != null
+                || next < first
+                || next >= first + listed.size()
+                || !Breaks.in(source).get((int) (next - first))) {
             return false;
         }
         Remnant remnant = track.remnant(adopted);
@@ -813,7 +820,8 @@ final class LivePlaylist {
         }
         if (first == next) {
             // An encoder may restart at its next number, as ffmpeg does with -start_number.
-            boolean hasMissedSeam = nowMs - newestListedMs > segmentMs * 3L / 2 && seams.hasMissedSeam(last, usualMs(), nowMs);
+            boolean hasMissedSeam =
+                    nowMs - newestListedMs > segmentMs * 3L / 2 && seams.hasMissedSeam(last, usualMs(), nowMs);
             return mayHaveSlid() && !hasMissedSeam ? Course.CONTINUES : Course.RESTARTED;
         }
         long shared = Math.min(last, next - 1);

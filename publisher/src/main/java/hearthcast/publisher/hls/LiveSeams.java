@@ -117,10 +117,12 @@ final class LiveSeams {
 
     /** Whether some playlists have only just had a moment that others are about to get. */
     synchronized boolean isInTurn(long nowMs) {
-        List<Edge> edges = lanes.stream().flatMap(lane -> Stream.ofNullable(lane.edge)).toList();
+        List<Edge> edges =
+                lanes.stream().flatMap(lane -> Stream.ofNullable(lane.edge)).toList();
         long foremost = edges.stream().mapToLong(Edge::sequence).max().orElse(0);
         return edges.stream().anyMatch(edge -> edge.sequence == foremost - 1)
-                && edges.stream().allMatch(edge -> edge.sequence < foremost || nowMs - edge.seenMs < edge.segmentMs / 2);
+                && edges.stream()
+                        .allMatch(edge -> edge.sequence < foremost || nowMs - edge.seenMs < edge.segmentMs / 2);
     }
 
     synchronized boolean isSameEncoder() {
@@ -300,9 +302,10 @@ final class LiveSeams {
         long adoptedByAny() {
             synchronized (LiveSeams.this) {
                 return others().filter(other -> other.adoptedUntil - adoptedUntil <= APART
-                                && lastAlike(edge().segmentMs, other.edge().segmentMs))
-                        .mapToLong(other -> other.adoptedUntil)
-                        .reduce(adoptedUntil, Math::max) - 1;
+                                        && lastAlike(edge().segmentMs, other.edge().segmentMs))
+                                .mapToLong(other -> other.adoptedUntil)
+                                .reduce(adoptedUntil, Math::max)
+                        - 1;
             }
         }
 
@@ -535,7 +538,7 @@ final class LiveSeams {
                                                 ? !isOtherEncoder()
                                                 : (its.number > own.number && its.discontinuities > own.discontinuities)
                                                         || (its.number > own.number + 1 && its.seenMs > own.seenMs)
- || its.seenMs > own.seenMs + segmentMs * 3L / 2);
+                                                        || its.seenMs > own.seenMs + segmentMs * 3L / 2);
                         return hasGoneOn
                                 && its.last >= 0
                                 && lastAlike(its.segmentMs, segmentMs)

@@ -101,8 +101,6 @@ public final class LiveParts {
     /** By track, the longest part target that its playlist has had. */
     private final Map<Integer, Integer> boundTargets = new HashMap<>();
 
-    
-
     private @Nullable Opening opening;
     private long firstNumber;
 
@@ -170,7 +168,7 @@ public final class LiveParts {
      * @param isAdopted whether another publisher took that last one
      */
     public @Nullable Remnant remnant(int track, int sequence, boolean isAdopted) {
- return isAdopted ? inherited.apply(track) : ownRemnant(track, sequence);
+        return isAdopted ? inherited.apply(track) : ownRemnant(track, sequence);
     }
 
     private synchronized @Nullable Remnant ownRemnant(int track, int sequence) {
@@ -224,7 +222,7 @@ public final class LiveParts {
      * @param source of the one that follows them, and will get this sequence number. Null if it has no parts.
      */
     public synchronized void expect(int track, String name, int sequence, boolean isMpd, @Nullable PartSource source) {
-        
+
         Lead lead = source == null ? null : new Lead(sequence, source);
         if (lead != null && track < Track.MOST_WITH_PARTS) {
             lanes.computeIfAbsent(track, _ -> new Lane(track, lead));

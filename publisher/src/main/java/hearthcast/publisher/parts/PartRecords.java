@@ -92,7 +92,8 @@ final class PartRecords {
     synchronized boolean mayHaveHadParts(int track, int sequence) {
         OfTrack own = tracks.get(track);
         PartRecord record = own == null ? null : own.closed.getOrDefault(sequence, own.growing.get(sequence));
-        return (record != null && record.count() > 0) || (own != null && own.inherited == sequence && !own.closed.containsKey(sequence));
+        return (record != null && record.count() > 0)
+                || (own != null && own.inherited == sequence && !own.closed.containsKey(sequence));
     }
 
     /** {@link Remnant#leftAt}, and a record of the parts that it finds. Blocks. */

@@ -115,7 +115,7 @@ final class PartSeries {
         }
         breakOff(sequence, segment);
         keep(sequence);
- if (isWhole) {
+        if (isWhole) {
             List<Stated> stated = segment.parts.stream()
                     .map(part -> new Stated(part.media().length, part.durationUs(), part.isIndependent()))
                     .toList();
@@ -145,7 +145,9 @@ final class PartSeries {
     /** Those so far of a segment that is growing, or was the last to. */
     List<Made> partsOf(int sequence) {
         Begun segment = begun.get(sequence);
-        return closed.getKey() == sequence ? closed.getValue() : segment == null ? List.of() : List.copyOf(segment.parts);
+        return closed.getKey() == sequence
+                ? closed.getValue()
+                : segment == null ? List.of() : List.copyOf(segment.parts);
     }
 
     private void keep(int sequence) {

@@ -1,6 +1,5 @@
 package hearthcast.publisher.parts;
 
-import java.util.Arrays;
 import hearthcast.BadInput;
 import hearthcast.client.index.TrackParts;
 import hearthcast.core.catalog.PartHeader;
@@ -8,6 +7,7 @@ import hearthcast.publisher.parts.PartSource.Made;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,12 +2,10 @@ package hearthcast.publisher.parts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.index.TrackParts;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Which manifest leads a track's parts, and what the index then states. */
