@@ -6,12 +6,17 @@ import hearthcast.protocol.message.Router;
 import java.util.Comparator;
 import java.util.List;
 
-/** What the shard's usable boxes add up to, counted afresh about every two seconds. */
+/** What the shard's usable boxes add up to, counted afresh about every two seconds, or less often in a large shard that is steady. */
 final class Census {
     private static final int TICKS = 80;
 
     /** A very large shard counts more slowly, so that no tick holds up its asks. */
     private static final int MOST_PER_TICK = 4_096;
+
+    /** Reading a box's record is dear, so it hurries only while this share of the boxes has come, gone or is filling. */
+    private static final double UNSTEADY_SHARE = 0.002;
+
+    private static final int LEAST_PER_TICK = 256;
 
     private static final int LOAD_BEATS = 20;
     private static final long GROWING_US = 4_000_000;
@@ -137,9 +142,9 @@ final class Census {
     void onTick(long atUs) {
         nowUs = atUs;
         oldAskShare = nowUs - oldAskUs < OLD_ASK_US ? oldAskShare : 0;
-        for (int left = Math.clamp(roster.size() / TICKS, 256, MOST_PER_TICK);
-                left > 0 && cursor < roster.size();
-                left--) {
+        boolean isSteady = Math.abs(roster.usable() - latest.boxes) + latest.filling < UNSTEADY_SHARE * latest.boxes;
+        int left = Math.clamp(isSteady ? 0 : roster.size() / TICKS, LEAST_PER_TICK, MOST_PER_TICK);
+        for (; left > 0 && cursor < roster.size(); left--) {
             Member box = roster.at(cursor++);
             counting.known += box == null || box.left || !box.mayLend() || nowUs - box.heardUs > AWAITED_US ? 0 : 1;
             if (box != null && roster.isUsable(box, nowUs)) {

@@ -39,6 +39,9 @@ final class Member {
     /** The share of its slots that was in use at its last beat. */
     float load;
 
+    // Roster
+    boolean wasUsable;
+
     // Isp
     /** Null if it may not lend. */
     @Nullable

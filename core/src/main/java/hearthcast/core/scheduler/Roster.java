@@ -72,6 +72,7 @@ final class Roster {
     private Keyring keyring = new Keyring(Map.of(), 0, Set.of());
     private int ispNumbers;
     private int size;
+    private int usable;
 
     /** The mean time that a viewer's line takes for a byte. */
     private float slowness = 1 / 12.5e6f;
@@ -235,6 +236,11 @@ final class Roster {
         return size;
     }
 
+    /** How many boxes were usable when they were last scored. */
+    int usable() {
+        return usable;
+    }
+
     /** Null if the shard is full. */
     @Nullable
     Member add(long id) {
@@ -257,6 +263,8 @@ final class Roster {
     }
 
     void remove(Member box) {
+        usable -= box.wasUsable ? 1 : 0;
+        box.wasUsable = false;
         leaveIsp(box);
         places.put(box.id, 0);
         byIndex[box.index] = null;
@@ -320,8 +328,11 @@ final class Roster {
      * the work that it has. Long transfers of other titles would hold up a relay's short ones.
      */
     void rescore(Member box, long nowUs) {
+        boolean isUsable = isUsable(box, nowUs);
+        usable += (isUsable ? 1 : 0) - (box.wasUsable ? 1 : 0);
+        box.wasUsable = isUsable;
         float score = 0;
-        if (isUsable(box, nowUs)
+        if (isUsable
                 && box.grants < Math.clamp((long) box.bytesPerS / BYTES_PER_S_PER_GRANT, LEAST_GRANTS, MOST_GRANTS)) {
             float stays = box.stays * box.stays;
             score = capacity(box) * box.trust * stays * stays * (1 - LOAD_WEIGHT * box.load) / (1 + 2 * box.relays);
