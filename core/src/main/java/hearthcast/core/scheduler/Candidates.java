@@ -76,6 +76,11 @@ final class Candidates {
                 || (!claimed.crosses() && (locality.crosses() || !claimed.isp().equals(locality.isp())));
     }
 
+    /** See {@link Member#peek}. */
+    long peek() {
+        return address + (router == Router.OPEN ? 1 : 0);
+    }
+
     boolean sharesIspWith(Candidates other) {
         return locality.isp().equals(other.locality.isp());
     }

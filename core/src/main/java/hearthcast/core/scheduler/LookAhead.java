@@ -122,7 +122,8 @@ final class LookAhead {
         for (int at = 0; at < boxCount; at++) {
             indexes[at] = roster.indexOf(boxes[at]);
         }
-        return roster.peek(indexes, 0, boxCount);
+        roster.expect(indexes, 0, boxCount);
+        return 0;
     }
 
     private long holders() {

@@ -116,6 +116,11 @@ final class Member {
         this.index = index;
     }
 
+    /** Reads a field in each of its cache lines, given that the JVM lays fields out by size and then in order. */
+    long peek() {
+        return id + porter + pagesHeard + slots + shelves + (isp == null ? 0 : 1);
+    }
+
     /** Whether the operator lets it be a source, a relay or a porter: it is not marked, suspended or revoked. */
     boolean mayLend() {
         return isp != null;

@@ -81,6 +81,10 @@ final class Roster {
     private int measuredLines;
     private float slowestLine = Float.POSITIVE_INFINITY;
 
+    /** Keeps the loads that only fetch memory early from being optimised away; see {@link LookAhead}. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
+
     Roster(long salt) {
         this.places = new HomeTable(salt);
     }
@@ -214,21 +218,18 @@ final class Roster {
     }
 
     /** Brings these boxes into the processor's cache, a step at a time for all. An index may be -1. */
-    long peek(int[] indexes, int from, int end) {
+    void expect(int[] indexes, int from, int end) {
         long read = 0;
         for (int at = from; at < end; at++) {
             int index = Math.max(0, indexes[at]);
             Member box = byIndex[index];
-            read += marks[index]
-                    + rooms[index]
-                    + dueUs[index]
-                    + (box == null ? 0 : box.id + box.heardUs + box.fillingUntilUs + box.slots + box.relays);
+            read += marks[index] + (box == null ? 0 : box.peek());
         }
         for (int at = from; at < end; at++) {
             Member box = byIndex[Math.max(0, indexes[at])];
-            read += box == null ? 0 : box.candidates.address;
+            read += box == null ? 0 : box.candidates.peek();
         }
-        return read;
+        fetched += read;
     }
 
     /** One more than the highest index in use. */

@@ -54,6 +54,7 @@ class HoldingsTest implements Holdings.Issuer {
 
     private void grant(long account, int box) {
         holdings.onTick(nowUs);
-        holdings.add(account, MOST, box, 0, -box, nowUs);
+        holdings.add(box, 0, -box, nowUs);
+        holdings.end(account, MOST, nowUs);
     }
 }
