@@ -1,6 +1,7 @@
 package hearthcast.core.guard;
 
 import hearthcast.protocol.Scatter;
+import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,12 +20,16 @@ public final class HomeTable {
     /** A cell is a home and its number. */
     private final long[][] parts = new long[PARTS][2 * LEAST_CELLS];
 
+    /** The parts' lengths. Reading one from its array would be a cache miss that the cell's must wait for. */
+    private final int[] lengths = new int[PARTS];
+
     private final int[] sizes = new int[PARTS];
 
     private final long salt;
 
     public HomeTable(long salt) {
         this.salt = salt;
+        Arrays.fill(lengths, 2 * LEAST_CELLS);
     }
 
     /** 0 if the home has none. */
@@ -33,10 +38,11 @@ public final class HomeTable {
         return cells[find(cells, home) + 1];
     }
 
-    /** Brings the home's cell into the processor's cache, without a branch. The result means nothing. */
+    /** Brings the home's cell and the next few into the processor's cache, without a branch. The result means nothing. */
     public long peek(long home) {
-        long[] cells = parts[partOf(home)];
-        return cells[start(home, cells.length)];
+        int part = partOf(home);
+        int at = start(home, lengths[part]);
+        return parts[part][at] + parts[part][Math.min(at + 2 * LEAST_CELLS, lengths[part] - 1)];
     }
 
     /** 0 removes the home. */
@@ -127,6 +133,7 @@ public final class HomeTable {
             }
         }
         parts[part] = cells;
+        lengths[part] = cells.length;
     }
 
     private int start(long home, int length) {

@@ -17,6 +17,11 @@ public final class RateCounter {
         this.windowUs = windowUs;
     }
 
+    /** See {@link HomeTable#peek}. */
+    public long peek(long key) {
+        return cells[(int) Scatter.mix(key) & (CELLS - 1)];
+    }
+
     /** Adds to the key's count and returns it. It may be too low, but is never too high. */
     public int count(long key, int amount, long nowUs) {
         long hash = Scatter.mix(key);

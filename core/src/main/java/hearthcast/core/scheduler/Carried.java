@@ -71,6 +71,11 @@ final class Carried {
         orderedUs = Times.LONG_AGO;
     }
 
+    /** See {@link Member#peek}. */
+    long peek() {
+        return sinceUs + index + (gone ? 1 : 0);
+    }
+
     boolean serves(Roster roster, long nowUs) {
         return !gone && !retired && roster.isUsable(box, nowUs);
     }

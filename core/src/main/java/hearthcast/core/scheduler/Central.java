@@ -133,7 +133,11 @@ final class Central {
     }
 
     boolean hearsAll(long nowUs) {
-        return origins.stream().allMatch(origin -> nowUs - origin.stampUs <= VALID_US);
+        boolean hearsAll = true;
+        for (Origin origin : origins) {
+            hearsAll &= nowUs - origin.stampUs <= VALID_US;
+        }
+        return hearsAll;
     }
 
     /** A bit for each shard of this region that the origins have not heard from. */

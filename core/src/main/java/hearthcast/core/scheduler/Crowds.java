@@ -2,6 +2,8 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Sliver;
 import hearthcast.protocol.Scatter;
 import hearthcast.protocol.message.BeatDecoder;
@@ -12,15 +14,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The reels that are watched or carried on this shard. What is carried is rebuilt from boxes' beats. */
 final class Crowds {
     private static final int MOST_CROWDS = 1 << 18;
-    private static final int PARTS = 64;
+    private static final int BUCKETS = MOST_CROWDS / 2;
 
     /** Every crowd is looked at once in this many ticks. */
     private static final int SWEEP_TICKS = 600;
@@ -31,9 +32,8 @@ final class Crowds {
     private final Roster roster;
     private final Directory directory;
 
-    /** In parts, so that no rehash stalls the shard. */
-    private final List<Long2ObjectHashMap<Crowd>> byKey =
-            Stream.generate(Long2ObjectHashMap<Crowd>::new).limit(PARTS).toList();
+    /** Chained, and of a fixed size, so that no rehash stalls the shard and {@link LookAhead} can find a run's. */
+    private final @Nullable Crowd[] buckets = new Crowd[BUCKETS];
 
     private final ArrayDeque<Crowd> sweep = new ArrayDeque<>();
     private final List<Crowd> channels = new ArrayList<>();
@@ -45,8 +45,14 @@ final class Crowds {
 
     @Nullable
     Crowd find(Reel reel, @Nullable Isp wall) {
-        Crowd crowd = part(reel, wall).get(reel.key());
+        Crowd crowd = listed(reel.key(), wall);
         return crowd != null && crowd.reel.isSame(reel) ? crowd : null;
+    }
+
+    /** The first in the chain that would have the crowd of this segment's run. */
+    @Nullable
+    Crowd peek(long segment) {
+        return buckets[bucket(segment, null)];
     }
 
     /**
@@ -58,7 +64,9 @@ final class Crowds {
         if (crowd == null) {
             crowd = new Crowd(reel, wall, nowUs);
             if (sweep.size() < MOST_CROWDS || reel.isLive()) {
-                part(reel, wall).put(reel.key(), crowd);
+                unlist(listed(crowd.key, wall));
+                crowd.next = buckets[bucket(crowd.key, wall)];
+                buckets[bucket(crowd.key, wall)] = crowd;
                 sweep.add(crowd);
                 if (reel.isLive()) {
                     channels.add(crowd);
@@ -213,15 +221,42 @@ final class Crowds {
     /** Call after {@link #onBeat}. */
     void dropUnlisted(Member box, long nowUs) {
         if (!box.copies.isEmpty()) {
-            box.copies.removeIf(copy -> copy.gone |= nowUs - copy.confirmedUs > ORDER_US);
-            box.relays = (int)
-                    box.copies.stream().filter(copy -> copy.crowd.reel.isLive()).count();
+            box.relays = 0;
+            for (int at = box.copies.size() - 1; at >= 0; at--) {
+                Carried copy = box.copies.get(at);
+                copy.gone |= nowUs - copy.confirmedUs > ORDER_US;
+                if (copy.gone) {
+                    box.copies.remove(at);
+                } else {
+                    box.relays += copy.crowd.reel.isLive() ? 1 : 0;
+                }
+            }
             roster.rescore(box, nowUs);
         }
     }
 
-    private Long2ObjectHashMap<Crowd> part(Reel reel, @Nullable Isp wall) {
-        return wall != null ? wall.crowds : byKey.get((int) Scatter.mix(reel.key()) & (PARTS - 1));
+    private @Nullable Crowd listed(long key, @Nullable Isp wall) {
+        Crowd crowd = buckets[bucket(key, wall)];
+        while (crowd != null && (crowd.key != key || !Objects.equals(crowd.wall, wall))) {
+            crowd = crowd.next;
+        }
+        return crowd;
+    }
+
+    private void unlist(@Nullable Crowd crowd) {
+        if (crowd != null) {
+            int bucket = bucket(crowd.key, crowd.wall);
+            buckets[bucket] = crowd.equals(buckets[bucket]) ? crowd.next : buckets[bucket];
+            for (Crowd other = buckets[bucket]; other != null; other = other.next) {
+                other.next = crowd.equals(other.next) ? crowd.next : other.next;
+            }
+        }
+    }
+
+    /** An ask does not say which track is its ladder's top, so all of a run's tracks share a chain. */
+    private static int bucket(long segment, @Nullable Isp wall) {
+        long run = (long) SegmentKey.title(segment) << Integer.SIZE | SegmentKey.sequence(segment) / Shelf.RUN;
+        return (int) (Scatter.mix(run) + (wall == null ? 0 : wall.number)) & (BUCKETS - 1);
     }
 
     void onTick(long nowUs) {
@@ -231,7 +266,7 @@ final class Crowds {
             if (!crowd.isIdle(nowUs)) {
                 sweep.add(crowd);
             } else {
-                part(crowd.reel, crowd.wall).remove(crowd.reel.key(), crowd);
+                unlist(crowd);
                 if (crowd.reel.isLive()) {
                     channels.remove(crowd);
                 }

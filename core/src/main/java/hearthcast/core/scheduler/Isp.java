@@ -2,7 +2,6 @@ package hearthcast.core.scheduler;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /** The boxes of one ISP on this shard, apart from those that never lend. */
 final class Isp {
@@ -28,10 +27,8 @@ final class Isp {
     /** Whether a clearly larger share of its slots is in use than of the others'. If all are full, crossing helps nobody. */
     boolean isStrained;
 
-    /** Whether most of its boxes never cross. It then has crowds of its own, by key, since no tree or copy could be shared. */
+    /** Whether most of its boxes never cross. It then has crowds of its own, since no tree or copy could be shared. */
     boolean isWalled;
-
-    final Long2ObjectHashMap<Crowd> crowds = new Long2ObjectHashMap<>();
 
     Isp(String name, int number) {
         this.name = name;

@@ -28,6 +28,9 @@ final class Question {
     @Nullable
     Isp wall;
 
+    /** Where its sample of a shelf's holders begins; see {@link LookAhead#draw}. */
+    int draw;
+
     long nowUs;
     long number;
     long segment;

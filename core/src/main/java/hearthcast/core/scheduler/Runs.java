@@ -103,7 +103,7 @@ final class Runs {
         list.sample(index.holders(Shelf.of(ask.segment)), reel, rung);
         list.sampleLight(index.holders(Shelf.light(Shelf.of(ask.segment))), reel, rung);
         if (crowd != null) {
-            list.sample(crowd.carriers(-1).all, rung);
+            list.sample(crowd.wholes().all, rung);
         }
         boolean more = list.endDraw() >= wholes;
         if (kinds > 0) {
@@ -185,7 +185,6 @@ final class Runs {
         boolean cold = isUnshelved(reel);
         // In a cold fleet every copy waits for the origin, so none is of use sooner for being ordered early.
         double viewers = cold ? crowd.present(ask.nowUs) : crowd.viewers(ask.nowUs);
-        Crowd.Carriers copies = crowd.carriers(-1);
         if (ask.thin && ask.upper && !cold && list.size() == 0 && census.load() < BUSY) {
             // The viewer cannot reach the holders, so a box that both can reach goes between them.
             Member box = orders.copy(crowd, ask, rung, true, 0, GO_BETWEEN_TIMES * reel.bytesPerS(rung));
@@ -194,6 +193,7 @@ final class Runs {
             }
         }
         for (int nth = 0; nth < MOST_ORDERS; nth++) {
+            Crowd.Carriers copies = crowd.wholes();
             boolean thin = nth < 2
                     && list.size() + ask.connected < (cold || reel.title().popularity() == 0 ? THIN : BARE)
                     && (ask.thin || cold || reel.title().popularity() == 0);
