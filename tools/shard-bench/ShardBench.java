@@ -20,6 +20,7 @@ import hearthcast.protocol.message.PollDecoder;
 import hearthcast.protocol.wire.Inbound;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.Formatter;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,10 +32,8 @@ import org.agrona.DirectBuffer;
 /**
  * One shard under the placement benchmark's `homes` mix, on one thread and in virtual time. Only the shard's own calls are timed. The
  * generator checks every grant, and a seed gives the same datagrams in every run.
- *
- * <p>Arguments: requests a second, seconds that are scored, and the seed.
  */
-public final class ShardBench implements Env, Batch {
+public final class ShardBench implements Env, Batch, Runnable {
     private static final int READ_EVERY_US = 5_000;
     private static final long ORIGIN = Address.of(127 << 24 | 1, 2);
     private static final Keyring KEYS = new Keyring(Map.of(0, new Key(11, 13)), 0, Set.of());
@@ -55,6 +54,12 @@ public final class ShardBench implements Env, Batch {
     private final long[] received = new long[256];
     private final long[] sent = new long[256];
     private final long[] ticksNs = new long[1 << 16];
+    private final int perS;
+    private final double[] costs;
+    private int seconds;
+    private double joinUs;
+    private long grants;
+    private long shorts;
     private int ticks;
     private int first;
     private long wakeUs;
@@ -63,7 +68,10 @@ public final class ShardBench implements Env, Batch {
     private long allocatedBytes;
     private long digest;
 
-    private ShardBench(long seed) {
+    /** Returns once the shard is in its steady state. */
+    public ShardBench(int perS, int seconds, long seed) {
+        this.perS = perS;
+        costs = new double[seconds];
         random = new SplittableRandom(seed);
         Region region = new Region("region", List.of(Address.of(127 << 24 | 1, 1)), Region.UNLIMITED);
         Topology topology = new Topology(List.of(region), List.of(ORIGIN), List.of(), true);
@@ -75,63 +83,69 @@ public final class ShardBench implements Env, Batch {
         errands = new Errands(fleet, wire, boxes, needs);
         viewers = new Viewers(fleet, wire, needs, errands);
         shard = new Shard(this, 0, 0, fleet, () -> KEYS, Tuning.DEFAULT);
+        warmUp();
     }
 
-    public static void main(String[] args) {
-        new ShardBench(Long.parseLong(args[2])).run(Integer.parseInt(args[0]), Integer.parseInt(args[1]));
-    }
-
-    private void run(int perS, int seconds) {
+    private void warmUp() {
         int count = (int) (perS * BenchSettings.BOXES_PER_REQUEST_S);
         while (!boxes.build(count)) {}
         viewers.build(perS, BenchCatalog.SEGMENT_US, false);
         boxes.run(count, Tuning.DEFAULT.beatUs(), false);
         pass(27);
-        System.out.printf("joining: %.1f us a box, longest read %.1f ms%n", busyNs / 1e3 / count, longestReadNs / 1e6);
+        joinUs = busyNs / 1e3 / count;
         long startUs = wire.nowUs;
         long fromUs = startUs + 65_000_000;
         long never = TrialWindow.NEVER;
         viewers.offer(new TrialWindow(
-                startUs, fromUs, fromUs + seconds * 1_000_000L, BenchCatalog.SEGMENT_US, never, never, 1));
+                startUs, fromUs, fromUs + costs.length * 1_000_000L, BenchCatalog.SEGMENT_US, never, never, 1));
         pass(65);
-        System.out.println("scoring");
         Arrays.fill(received, 0);
         Arrays.fill(sent, 0);
         ticks = 0;
         longestReadNs = 0;
         allocatedBytes = 0;
-        long grants = wire.counts.get(Count.GRANTS);
-        long shorts = wire.counts.get(Count.SHORT_ANSWERS);
-        double[] costs = new double[seconds];
-        for (int second = 0; second < seconds; second++) {
-            busyNs = 0;
-            pass(1);
-            costs[second] = (double) busyNs / perS;
-        }
+        grants = wire.counts.get(Count.GRANTS);
+        shorts = wire.counts.get(Count.SHORT_ANSWERS);
+    }
+
+    /** Scores one second. */
+    @Override
+    public void run() {
+        busyNs = 0;
+        pass(1);
+        costs[seconds++] = (double) busyNs / perS;
+    }
+
+    @Override
+    public String toString() {
+        StringBuilder text = new StringBuilder();
+        Formatter out = new Formatter(text);
         double requests = (double) perS * seconds;
         Arrays.sort(costs);
         long[] sorted = Arrays.stream(ticksNs, 0, ticks).sorted().toArray();
-        System.out.printf(
+        out.format(
                 "ns a request: mean %.0f, median second %.0f, of which ticks %.0f; %.0f bytes allocated%n",
                 Arrays.stream(costs).average().orElseThrow(),
                 costs[seconds / 2],
                 Arrays.stream(sorted).sum() / requests,
                 allocatedBytes / requests);
-        System.out.printf(
+        out.format(
                 "ms: p99 tick %.2f, longest tick %.2f, longest read %.2f%n",
                 sorted[ticks * 99 / 100] / 1e6, sorted[ticks - 1] / 1e6, longestReadNs / 1e6);
-        System.out.printf(
+        out.format(
                 "a request: in %s, out %s, grants %.3f, short answers %.5f%n",
                 shares(received, requests),
                 shares(sent, requests),
                 (wire.counts.get(Count.GRANTS) - grants) / requests,
                 (wire.counts.get(Count.SHORT_ANSWERS) - shorts) / requests);
-        System.out.printf(
-                "wrong %d, unordered %d, relays %d, digest %016x%n",
+        out.format(
+                "a join %.0f us, wrong %d, unordered %d, relays %d, digest %016x%n",
+                joinUs,
                 Arrays.stream(Count.values()).filter(Count::isWrong).mapToLong(wire.counts::get).sum(),
                 wire.counts.get(Count.UNORDERED),
                 shard.counters().get(ShardCounter.NOW_RELAYS),
                 digest);
+        return text.toString();
     }
 
     /** By the messages' ids in the schema. */
