@@ -15,9 +15,6 @@ import java.util.Arrays;
 public final class Holdings {
     /** What the log needs of its shard. A box goes by its index. */
     public interface Issuer {
-        /** Brings the first so many of these boxes into the processor's cache. */
-        default void expect(int[] boxes, int count) {}
-
         /** Whether its holder has said that it is of no more use. */
         boolean isGivenUp(int box, int number);
 
@@ -66,6 +63,7 @@ public final class Holdings {
     private long[] places = new long[Sizes.MAX_GRANTS];
 
     private int[] boxes = new int[places.length];
+    private boolean[] givenUp = new boolean[places.length];
 
     private long[] sparePage = NO_PAGE;
     private int added;
@@ -151,9 +149,12 @@ public final class Holdings {
         if (excess <= 0) {
             return count;
         }
-        issuer.expect(boxes, count);
+        // In a loop of its own, the loads of the boxes' records overlap.
+        for (int at = added; at < count; at++) {
+            givenUp[at] = issuer.isGivenUp(boxes[at], (int) cell(places[at], NAME));
+        }
         for (int at = count - 1; at >= added && excess > 0; at--) {
-            if (issuer.isGivenUp(boxes[at], (int) cell(places[at], NAME))) {
+            if (givenUp[at]) {
                 withdraw(account, at);
                 excess--;
             }
@@ -182,6 +183,7 @@ public final class Holdings {
                 if (count == places.length) {
                     places = Arrays.copyOf(places, 2 * count);
                     boxes = Arrays.copyOf(boxes, 2 * count);
+                    givenUp = new boolean[2 * count];
                 }
                 long name = cell(place, NAME);
                 places[count] = place;

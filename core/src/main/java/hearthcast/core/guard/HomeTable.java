@@ -15,7 +15,9 @@ public final class HomeTable {
     static final int PARTS = 256;
 
     private static final int LEAST_CELLS = 4;
-    private static final double MOST_FILL = 0.8;
+
+    /** In a fuller table, a search often runs on into a cache line that {@link #peek} has not fetched. */
+    private static final double MOST_FILL = 0.55;
 
     /** A cell is a home and its number. */
     private final long[][] parts = new long[PARTS][2 * LEAST_CELLS];
@@ -42,7 +44,7 @@ public final class HomeTable {
     public long peek(long home) {
         int part = partOf(home);
         int at = start(home, lengths[part]);
-        return parts[part][at] + parts[part][Math.min(at + 2 * LEAST_CELLS, lengths[part] - 1)];
+        return parts[part][at] + parts[part][Math.min(at + LEAST_CELLS, lengths[part] - 1)];
     }
 
     /** 0 removes the home. */

@@ -43,7 +43,7 @@ final class Reputation {
 
     static boolean isReviewed(Member box, int number) {
         int age = box.nextGrant - 1 - number;
-        return age >= 0 && age < Long.SIZE && (box.unreviewed >>> age & 1) == 0;
+        return ((age & -Long.SIZE) | (box.unreviewed >>> age & 1)) == 0;
     }
 
     static void onGrant(Member box) {

@@ -8,6 +8,7 @@ import hearthcast.protocol.wire.Sizes;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -55,10 +56,9 @@ final class Roster {
 
     private final IntArrayList vacant = new IntArrayList();
     private @Nullable Member[] byIndex = new Member[64];
-    private int[] marks = new int[64];
 
-    /** The capacity that each box has for a further grant, as the bits of a float. */
-    private int[] rooms = new int[64];
+    /** Each box's {@link #mark}, and then its {@link #room}. */
+    private int[] marks = new int[2 * 64];
 
     /** When time alone next changes anything about the box. Never late, but may be early. */
     private long[] dueUs = new long[64];
@@ -223,11 +223,23 @@ final class Roster {
         for (int at = from; at < end; at++) {
             int index = Math.max(0, indexes[at]);
             Member box = byIndex[index];
-            read += marks[index] + (box == null ? 0 : box.peek());
+            read += marks[2 * index] + (box == null ? 0 : box.peek());
         }
         for (int at = from; at < end; at++) {
             Member box = byIndex[Math.max(0, indexes[at])];
             read += box == null ? 0 : box.candidates.peek();
+        }
+        fetched += read;
+    }
+
+    /** The same for every so many of these copies from the first on, and their boxes. */
+    void expect(List<Carried> copies, int first, int step, int end) {
+        long read = 0;
+        for (int at = first; at < end; at += step) {
+            read += copies.get(at).peek();
+        }
+        for (int at = first; at < end; at += step) {
+            read += copies.get(at).box.peek();
         }
         fetched += read;
     }
@@ -252,8 +264,7 @@ final class Roster {
         if (index == byIndex.length) {
             int capacity = index + index / 4;
             byIndex = Arrays.copyOf(byIndex, capacity);
-            marks = Arrays.copyOf(marks, capacity);
-            rooms = Arrays.copyOf(rooms, capacity);
+            marks = Arrays.copyOf(marks, 2 * capacity);
             sides = Arrays.copyOf(sides, capacity);
             dueUs = Arrays.copyOf(dueUs, capacity);
         }
@@ -269,24 +280,24 @@ final class Roster {
         leaveIsp(box);
         places.put(box.id, 0);
         byIndex[box.index] = null;
-        marks[box.index] = (marks[box.index] + 1) & GENERATION_MASK;
+        marks[2 * box.index] = (marks[2 * box.index] + 1) & GENERATION_MASK;
         dueUs[box.index] = Long.MAX_VALUE;
         vacant.pushInt(box.index);
     }
 
     /** Marks order as their scores do. */
     int mark(int index) {
-        return marks[index];
+        return marks[2 * index];
     }
 
-    /** Like a mark, it is near enough a logarithm. */
+    /** The capacity that the box has for a further grant, as the bits of a float. Like a mark, it is near enough a logarithm. */
     int room(int index) {
-        return rooms[index];
+        return marks[2 * index + 1];
     }
 
     /** Puts all of the box's index entries out of date. */
     void nextGeneration(Member box) {
-        marks[box.index] = marks[box.index] & ~GENERATION_MASK | (marks[box.index] + 1) & GENERATION_MASK;
+        marks[2 * box.index] = marks[2 * box.index] & ~GENERATION_MASK | (marks[2 * box.index] + 1) & GENERATION_MASK;
     }
 
     /** When the box will have missed a beat. */
@@ -338,10 +349,10 @@ final class Roster {
             float stays = box.stays * box.stays;
             score = capacity(box) * box.trust * stays * stays * (1 - LOAD_WEIGHT * box.load) / (1 + 2 * box.relays);
         }
-        rooms[box.index] = Float.floatToRawIntBits(capacity(box) / (box.grants + 4));
-        marks[box.index] = Float.floatToRawIntBits(score) & ~NO_SCORE
+        marks[2 * box.index + 1] = Float.floatToRawIntBits(capacity(box) / (box.grants + 4));
+        marks[2 * box.index] = Float.floatToRawIntBits(score) & ~NO_SCORE
                 | box.candidates.kind() << Byte.SIZE
-                | marks[box.index] & GENERATION_MASK;
+                | marks[2 * box.index] & GENERATION_MASK;
     }
 
     /** The first index in this range that is due, or {@code end}. */

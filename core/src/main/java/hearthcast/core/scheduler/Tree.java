@@ -74,6 +74,7 @@ final class Tree {
             counts[level] = 0;
             places[level] = 0;
             int step = 1 + relays.size() * LEVELS / Crowd.MOST_COUNTED;
+            roster.expect(relays, Math.floorMod(recounts, step), step, relays.size());
             for (int at = Math.floorMod(recounts, step); at < relays.size(); at += step) {
                 Carried relay = relays.get(at);
                 if (relay.gone || relay.retired) {
