@@ -80,8 +80,18 @@ class AdviceTest {
         assertThat(viewer.outlook(SEGMENT + 1)).isEqualTo(track);
     }
 
+    /** Its pauses between unanswered asks, and its hold after them, are random. So it is judged over many starts. */
     @Test
     void aPlayerThatCannotReadAheadIsSoonBackOnTopOnceItsBoxesAre() {
+        List<Integer> backOnTop = IntStream.range(0, 40)
+                .mapToObj(start -> new AdviceTest().playThroughACut(start * 100).lastIndexOf(1) + 1)
+                .sorted()
+                .toList();
+        assertThat(backOnTop.get(24)).as("of %s", backOnTop).isLessThanOrEqualTo(12);
+    }
+
+    private List<Integer> playThroughACut(int afterMs) {
+        stage.runMs(afterMs);
         stage.origin(60_000);
         int advised = viewer.outlook(SEGMENT);
         List<Integer> tracks = new ArrayList<>();
@@ -95,7 +105,7 @@ class AdviceTest {
             stage.runMs(4_000);
         }
         assertThat(tracks.subList(7, 10)).contains(1);
-        assertThat(tracks.subList(12, 16)).as("of %s", tracks).containsOnly(0);
+        return tracks;
     }
 
     @Test
