@@ -37,7 +37,7 @@ public final class Turns {
             benches.forEach(Runnable::run);
         }
         for (int at = 0; at < benches.size(); at++) {
-            System.out.print("== " + args[3 + at].split(":")[0] + "\n" + benches.get(at));
+            System.out.print("== build " + (1 + at) + "\n" + benches.get(at));
         }
     }
 }

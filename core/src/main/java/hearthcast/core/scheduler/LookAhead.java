@@ -66,7 +66,14 @@ final class LookAhead {
     @SuppressWarnings("UnusedVariable")
     private long sum;
 
-    LookAhead(Roster roster, ShelfIndex index, ReplayGuard guard, Crowds crowds, Placer placer, Directory directory, long salt) {
+    LookAhead(
+            Roster roster,
+            ShelfIndex index,
+            ReplayGuard guard,
+            Crowds crowds,
+            Placer placer,
+            Directory directory,
+            long salt) {
         this.roster = roster;
         this.index = index;
         this.guard = guard;
@@ -170,7 +177,8 @@ final class LookAhead {
             Holders holders = index.holders(Shelf.of(segments[at]));
             int first = holders.drawn(draws[at]);
             for (int slot = first; slot < first + SAMPLED_SLOTS; slot += SLOTS_PER_LINE) {
-                read += holders.slots[slot < holders.slots.length ? slot : Math.min(slot - holders.slots.length, first)];
+                read += holders.slots[
+                        slot < holders.slots.length ? slot : Math.min(slot - holders.slots.length, first)];
             }
         }
         for (int at = 0; at < askerCount; at++) {
@@ -191,7 +199,9 @@ final class LookAhead {
             Member box = roster.at(indexes[senders[at]]);
             Member porter = box == null ? null : box.offeredPorter;
             read += porter == null ? 0 : porter.candidates.peek();
-            read += box == null || box.copies.isEmpty() ? 0 : box.copies.getFirst().peek();
+            read += box == null || box.copies.isEmpty()
+                    ? 0
+                    : box.copies.getFirst().peek();
         }
         return read;
     }
