@@ -115,6 +115,45 @@ class LiveAdviceTest {
     }
 
     @Test
+    void aThrongsJoinerIsPromisedItsSecondSegmentBeforeItsRelaysHaveAnswered() {
+        assertThat(adviceForAJoinerAfter(4)).containsExactly(LOWEST, TOP);
+    }
+
+    @Test
+    void butNotWhileTheRelaysAreNew() {
+        assertThat(adviceForAJoinerAfter(0)).containsExactly(LOWEST, LOWEST);
+    }
+
+    /** On its first two segments, when it has heard only from its shard and the throng came so many segments ago. */
+    private static List<Integer> adviceForAJoinerAfter(int segments) {
+        Stage stage = new Stage(SHARD_A);
+        stage.catalog = twoRungs();
+        stage.transport.script = Scripted::flow;
+        stage.shard(SHARD_A);
+        Origin origin = stage.origin(5_000_000);
+        stage.lend(200, 2);
+        int edge = 100 + segments;
+        for (int sequence = 99; sequence <= edge; sequence++) {
+            long segment = SegmentKey.of(0, TOP, sequence);
+            origin.onPublished(segment);
+            origin.onPublished(SegmentKey.onTrack(segment, LOWEST));
+            stage.runMs(3_500);
+            for (int serial = 300; serial < 360 && sequence == 100; serial++) {
+                new Puppet(stage, serial)
+                        .list(segment, ask -> ask.lineBytesPerS(5e6f).flags().urgent(false));
+            }
+        }
+        Home joiner = stage.viewer(400);
+        joiner.readAhead(32_000_000);
+        joiner.prepare(SegmentKey.of(0, TOP, 0));
+        stage.runMs(10);
+
+        int first = joiner.outlook(SegmentKey.of(0, TOP, edge - 2));
+        joiner.request(SegmentKey.of(0, first, edge - 2), 4_000_000, true, false, new Ending());
+        return List.of(first, joiner.outlook(SegmentKey.of(0, TOP, edge - 1)));
+    }
+
+    @Test
     void relaysThatAreFullInASegmentsFirstSecondsCostItNoRung() {
         Watching watching = new Watching();
         watching.stage.transport.script = transfer -> {
