@@ -399,7 +399,7 @@ A model that wrote none of these changes read them.
 | `ChannelPlayerTest`, three playlists after a takeover | As strict; new behaviour | They expect number 0 where they had 2, since a window that has never slid now keeps its start. The match is as exact, and a restart at 0 would lack the discontinuity. |
 | `PublishedPartsTest` | As strict | Three tests were added. The origins now tell the time, as real ones have since 0.7.0; no assertion or input changed. |
 | `FallbackTest` | Stricter | Nothing of 0.7.0's changed. The new test went from one proxy's header to ten kinds of request. |
-| `InquiryDeskTest`, a trial's size | Looser, for a fix; as strict with its new test | The first answer had to be of full size, and now some answer has to be. A short one is allowed only while the share is used up, which the new test shows, with the return to full size. Neither test would notice short answers now and then with room to spare. |
+| `InquiryDeskTest`, a trial's size | **Weaker; restored** | The first answer had to be of full size, and then only some answer had to be. A short one is right only once the share is used up, as a new test does to the same scheduler. The old assertion is back, and its test runs first. |
 
 Changed since, and yet to have a second reader:
 

@@ -2,10 +2,6 @@
 
 The [README](../README.md#known-issues) gives each of these one short line, and links to its test. What cannot be fixed is [in the manual](../docs/limits.md#what-cannot-be-fixed).
 
-## A title is lost
-
-- Control on `init`'s folders gives out title ids from 0 again, until a server with its old disk returns. A title that is published in that time, to an emptied origin, [takes the place](bugs/blank_control_gives_away_title_ids.md) of the one that had its id.
-
 ## Requests are dropped, late, or refused without need
 
 - Of the last 322 simulated fleets, 21 refused more than need be, by up to 6% of requests. Earlier builds refused up to 40%, where caches are empty and boxes are slower than the lowest rung. Half of those with one rung and a live channel do. Many with room for the top rung downgrade too much.

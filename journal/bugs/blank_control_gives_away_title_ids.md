@@ -12,6 +12,8 @@
 
 **Not chosen.** Letting a listed title beat a draft in the merge: a purge keeps no trace of having been listed, so the order would not be total, and 0.7.0's logs must replay alike. Giving out no ids until a server has answered: control alone is how most tests and a first start run.
 
-**What remains.** If an emptied origin follows the blank control too, a title can be listed under such an id, and it still wins. The best next step is a random first title id for a founding that has heard no server; it was not tried, since tests and examples count from 0.
+**A listed title** could still do the same, if an emptied origin followed the blank control too. So could a home, which got another's id and with it that one's credit. Now a founding asks the servers before it gives out its first title id, and again before its first serial.
+Unless all answer with no other founding's directory, [they begin at random](../founding-control.md). That costs one question, of up to a second, and such a cluster up to half of its 8,388,608 title ids.
+Keys' epochs and versions needed nothing: the merge orders them as after a restore.
 
-**Test.** `BlankControlTest.uploadsThatItBeginsAloneTakeNoTitlesPlace`. `aTitleThatItListsAloneTakesNoTitlesPlace` is expected to fail.
+**Tests.** `BlankControlTest.uploadsThatItBeginsAloneTakeNoTitlesPlace`, `aTitleThatItListsAloneTakesNoTitlesPlace` and `aHomeThatItEnrolsAloneGetsNobodysId`.

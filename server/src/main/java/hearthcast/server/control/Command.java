@@ -107,6 +107,9 @@ sealed interface Command {
     /** The same for a log that lacks the cluster's founding, though the cluster has run. {@code blank} stands in for a state. */
     record Refound(Found blank, long recoveries) implements OfRecall {}
 
+    /** Where a founding's title ids and serials {@linkplain FirstIds begin}, unless it has given some out. 0 leaves either as it is. */
+    record StartIds(int title, long serial) implements OfRecall {}
+
     /**
      * Ends the doubt. The leader has worked out the {@link Skips}, and {@link CopyMerge#resume the settings}.
      *

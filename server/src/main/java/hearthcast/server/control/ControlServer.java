@@ -99,6 +99,7 @@ public final class ControlServer implements AutoCloseable {
     private final Upgrade upgrade;
     private final RestoreMerge restores;
     private final Lookups lookups;
+    private final FirstIds firstIds;
     private final IdQueue ids;
     private final Thread signer =
             Thread.ofPlatform().name("control-signer").daemon().unstarted(() -> repeat(this::sign));
@@ -113,7 +114,8 @@ public final class ControlServer implements AutoCloseable {
             Server me,
             Path dataDir,
             List<InetSocketAddress> peers,
-            LongConsumer meter)
+            LongConsumer meter,
+            boolean isKnownNew)
             throws IOException {
         this.resources = resources;
         this.cluster = cluster;
@@ -132,7 +134,8 @@ public final class ControlServer implements AutoCloseable {
         replica = started;
         log = new ControlLog(started, state);
         lookups = new Lookups(log);
-        ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
+        firstIds = resources.add(new FirstIds(log, AdminClient.server(cluster), isKnownNew));
+        ids = resources.add(new IdQueue(log, firstIds, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
         upgrade = resources.add(
                 new Upgrade(AdminClient.server(cluster), cluster.spec().controls(), log));
@@ -152,9 +155,16 @@ public final class ControlServer implements AutoCloseable {
     public static ControlServer start(
             ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers, LongConsumer meter)
             throws IOException {
+        return start(cluster, index, dataDir, peers, meter, false);
+    }
+
+    /** For a caller that may know that the cluster has {@linkplain FirstIds never run}. */
+    static ControlServer start(
+            ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers, LongConsumer meter, boolean isKnownNew)
+            throws IOException {
         Server me = cluster.spec().server(Role.CONTROL, "", index);
         ControlServer server =
-                Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers, meter));
+                Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers, meter, isKnownNew));
         server.serve(me);
         server.signer.start();
         server.reconciler.start();
@@ -273,6 +283,7 @@ public final class ControlServer implements AutoCloseable {
             command = new Command.RetireDated(
                     nowMs, request.optional(CALLED_AT) == null ? nowMs : request.number(CALLED_AT));
         }
+        firstIds.prepare(command);
         IdQueue.Committer once = each -> log.commit(request.number("request"), each);
         return AdminReply.json(command instanceof Command.EnrolAll all ? ids.take(all, once) : once.commit(command));
     }

@@ -140,6 +140,11 @@ final class ControlState implements StateMachine {
         return titles.nextId();
     }
 
+    /** Call on the apply thread. */
+    long nextSerial() {
+        return enrolled.nextSerial();
+    }
+
     /** Null until the cluster has been founded. */
     @Nullable
     View view() {
@@ -289,6 +294,10 @@ final class ControlState implements StateMachine {
                         Command.Refound _,
                         Command.Resume _,
                         Command.OfCopies _ -> {}
+                case Command.StartIds(int title, long serial) -> {
+                    titles.take(titles.nextId() == 0 ? title - 1 : 0);
+                    enrolled.startAt(serial);
+                }
                 case Command.Heard(List<Server> servers) ->
                     losses = losses.withUnheard(losses.unheard().stream()
                             .filter(server -> !servers.contains(server))

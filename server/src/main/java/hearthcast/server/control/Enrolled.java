@@ -32,6 +32,11 @@ final class Enrolled {
         return nextSerial;
     }
 
+    /** Does nothing once it has given one out. */
+    void startAt(long serial) {
+        nextSerial = nextSerial == FIRST_SERIAL ? Math.max(nextSerial, serial) : nextSerial;
+    }
+
     /** A copy, by block of serials. */
     Map<Long, byte[]> marks() {
         return copy(marks);

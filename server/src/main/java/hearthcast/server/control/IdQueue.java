@@ -36,13 +36,15 @@ final class IdQueue implements AutoCloseable {
     }
 
     private final ControlLog log;
+    private final FirstIds firstIds;
     private final AdminClient client;
     private final BlockingQueue<Applicant> waiting = new LinkedBlockingQueue<>();
     private final Lock taking = new ReentrantLock(true);
     private final Thread thread;
     private int leader;
 
-    IdQueue(ControlLog log, AdminClient client) {
+    IdQueue(ControlLog log, FirstIds firstIds, AdminClient client) {
+        this.firstIds = firstIds;
         this.log = log;
         this.client = client.withTimeout(TIMEOUT);
         // A virtual thread would wait its turn behind every handshake.
@@ -55,7 +57,7 @@ final class IdQueue implements AutoCloseable {
                 ROUTE,
                 Access.SERVER,
                 AdminClient.DEFAULT_MAX_BODY_BYTES,
-                request -> AdminReply.json(log.commit(ControlEntry.REPEATABLE, request.json(Command.EnrolAll.class))));
+                request -> AdminReply.json(commitHere(request.json(Command.EnrolAll.class))));
     }
 
     /** An id that is lost on the way is never used. */
@@ -119,9 +121,14 @@ final class IdQueue implements AutoCloseable {
         }
     }
 
+    private Outcome commitHere(Command command) throws IOException, InterruptedException {
+        firstIds.prepare(command);
+        return log.commit(ControlEntry.REPEATABLE, command);
+    }
+
     private Outcome commit(Command command, List<Server> controls) throws IOException, InterruptedException {
         if (log.replica().isLeader()) {
-            return log.commit(ControlEntry.REPEATABLE, command);
+            return commitHere(command);
         }
         for (int tried = 1; ; tried++) {
             try {

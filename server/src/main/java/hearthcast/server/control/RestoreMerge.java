@@ -45,6 +45,9 @@ final class RestoreMerge implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreMerge.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+    /** A server that nobody lists shows only by its calls, four a second to each replica. */
+    private static final Duration CALLS_COME_IN = Duration.ofSeconds(2);
+
     private static final Duration ASK_REPLICAS_EVERY = Duration.ofSeconds(1);
     private static final Duration ASK_UNHEARD_EVERY = Duration.ofSeconds(5);
 
@@ -72,8 +75,12 @@ final class RestoreMerge implements AutoCloseable {
     /** Since the loss, or the last look for unheard servers. */
     private long newestAtCallers;
 
+    private final long openedAtNs = System.nanoTime();
     private long askedReplicasAtNs = System.nanoTime() - ASK_REPLICAS_EVERY.toNanos();
     private long askedUnheardAtNs = System.nanoTime();
+
+    /** The version in which the last restore that it has seen resumed. */
+    private long awaitedSince;
 
     RestoreMerge(ClusterDir cluster, ControlLog log, Upgrade upgrade) {
         this.upgrade = upgrade;
@@ -141,6 +148,9 @@ final class RestoreMerge implements AutoCloseable {
                 status -> status.sum(Rollout.VERSION) >= (double) ours.version()
                         && status.sum(DirectorySync.SECOND_HAND) == 0);
         boolean isBlind = fetched.isEmpty() || 2 * count(witnesses) <= count(awaited);
+        if (isBlind && System.nanoTime() - openedAtNs < CALLS_COME_IN.toNanos()) {
+            return;
+        }
         // Old disks hide an earlier restore's ids as well as empty ones do. Only a title without a nonce comes to harm.
         List<Server> running = those(witnesses, survey, status -> status.sum(DirectorySync.UNCONFIRMED) == 0);
         Losses losses = log.state().losses();
@@ -323,6 +333,11 @@ final class RestoreMerge implements AutoCloseable {
 
     /** Now and then, strikes off the servers that have come back, and asks the rest, which may not know where control is. */
     void awaitUnheard(View view) throws IOException, InterruptedException {
+        if (awaitedSince != resumedIn(view)) {
+            // A server that nobody lists has yet to refuse this directory, and to call with a later version.
+            awaitedSince = resumedIn(view);
+            askedUnheardAtNs = System.nanoTime();
+        }
         if (System.nanoTime() - askedUnheardAtNs > ASK_UNHEARD_EVERY.toNanos()) {
             askedUnheardAtNs = System.nanoTime();
             if (!ServerSurvey.of(client, stillUnheard(view), TIMEOUT).answers().isEmpty()) {

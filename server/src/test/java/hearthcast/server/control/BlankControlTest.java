@@ -12,6 +12,7 @@ import hearthcast.client.directory.Listing;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Title;
+import hearthcast.protocol.auth.HomeId;
 import hearthcast.server.bootstrap.Replicas;
 import java.io.IOException;
 import java.net.URI;
@@ -19,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three of control's disks are as {@code init} made them again, in a cluster that has run. */
 class BlankControlTest extends RestoreFixture {
@@ -74,7 +74,6 @@ class BlankControlTest extends RestoreFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "every founding gives out title ids from 0", withExceptions = AssertionError.class)
     void aTitleThatItListsAloneTakesNoTitlesPlace() throws Exception {
         try (Resources first = new Resources()) {
             cluster.followAll(first);
@@ -89,6 +88,31 @@ class BlankControlTest extends RestoreFixture {
                     "it has heard them", () -> !Eras.isAsFounded(fresh.listing().settings()));
 
             assertThat(fresh.listing().titles()).extracting(Title::name).containsExactlyInAnyOrder("film", "news");
+        }
+    }
+
+    @Test
+    void aHomeThatItEnrolsAloneGetsNobodysId() throws Exception {
+        long earlier;
+        try (Resources first = new Resources()) {
+            cluster.followAll(first);
+            earlier = control.reserveIds(List.of(0)).getFirst();
+        }
+        startBlank();
+
+        try (ControlClient fresh = new ControlClient(cluster.dir())) {
+            assertThat(fresh.reserveIds(List.of(0))).doesNotContain(earlier);
+        }
+    }
+
+    @Test
+    void aFoundingThatHearsEveryServerBeginsWithTheFirstIds() throws Exception {
+        startBlank();
+        try (ControlClient fresh = new ControlClient(cluster.dir())) {
+            cluster.followAll(running);
+
+            assertThat(fresh.begin("film", "", false)).isZero();
+            assertThat(HomeId.serial(fresh.reserveIds(List.of(0)).getFirst())).isEqualTo(Enrolled.FIRST_SERIAL);
         }
     }
 
@@ -144,6 +168,7 @@ class BlankControlTest extends RestoreFixture {
 
     private void startBlank() throws IOException {
         cluster.stopControl();
+        cluster.isKnownNew = false;
         for (Server replica : cluster.dir().spec().controls()) {
             Path data = cluster.dir().dataDir(replica);
             DurableFiles.deleteTree(data);

@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whose word a restored control waits for. */
 class RestoreWitnessesTest extends RestoreFixture {
@@ -71,8 +73,9 @@ class RestoreWitnessesTest extends RestoreFixture {
         assertThat(control.listing().settings().leaverNotes()).isEmpty();
     }
 
-    @Test
-    void butTheyCannotRuleOutAnOriginThatNobodyListsWhileOneCallsControl() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butTheyCannotRuleOutAnOriginThatNobodyListsWhileOneCallsControl(boolean isOneLate) throws Exception {
         ControlBackup.save(control, backup);
         ClusterSpec was = cluster.dir().spec();
         Server added = TestCluster.builder().origins(2).build().origins().getLast();
@@ -85,7 +88,14 @@ class RestoreWitnessesTest extends RestoreFixture {
         DirectorySync unlisted = beginEmpty(added);
         eventually("it has a directory that lists it", () -> unlisted.settledVersion() >= version);
 
-        restoreAmongEmptyServersBut(List.of());
+        Server late = was.ledgers().getFirst();
+        restoreAmongEmptyServersBut(isOneLate ? List.of(late) : List.of());
+        if (isOneLate) {
+            try (ControlClient impatient = new ControlClient(cluster.dir(), Duration.ofSeconds(6))) {
+                assertThatThrownBy(impatient::listing).isInstanceOf(IOException.class);
+            }
+            beginEmpty(late);
+        }
 
         assertThat(control.listing().settings().cap().shares()).allMatch(share -> share.granted() == 0);
         unlisted.close();

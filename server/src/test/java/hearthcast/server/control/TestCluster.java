@@ -40,6 +40,9 @@ public final class TestCluster implements AutoCloseable {
     private final ControlClient control;
     private final Map<Integer, ControlServer> replicas = new HashMap<>();
 
+    /** Otherwise ids begin at random unless all servers run. For replicas that start from now on. */
+    boolean isKnownNew = true;
+
     /** One region, "north", with two schedulers. */
     public TestCluster(Path folder) throws IOException {
         this(folder, builder().build());
@@ -132,7 +135,7 @@ public final class TestCluster implements AutoCloseable {
 
     public void startControl(int index) throws IOException {
         Path data = dir.dataDir(dir.spec().controls().get(index));
-        replicas.put(index, ControlServer.start(ClusterDir.open(dir.path()), index, data));
+        replicas.put(index, ControlServer.start(ClusterDir.open(dir.path()), index, data, List.of(), _ -> {}, isKnownNew));
     }
 
     public void stopControl(int index) {

@@ -50,13 +50,17 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A real scheduler's directory, whose datagrams the test carries, and whose desk goes by the test's clock. */
 @Execution(ExecutionMode.SAME_THREAD)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class InquiryDeskTest {
     private static final int TITLES = 600;
     private static final long HERE = Address.of(0x0b000001, 4_000);
@@ -200,15 +204,16 @@ class InquiryDeskTest {
         });
     }
 
+    /** First, since other tests use the scheduler's share up. */
     @Test
+    @Order(1)
     void whatIsTooLongIsDeclinedAndATrialIsAnsweredAtFullSize() throws Exception {
         String all = new ExcerptQuery(List.of(), List.of(), List.of(1), List.of(), 0).inQuery();
         assertDeclined(new Call(POLL.target() + all, new byte[0]), 0, HERE);
 
         Call quiet = new Call(ExcerptReply.POLL + "?after=" + Long.MAX_VALUE, new byte[0]);
-        eventually(
-                "a trial is answered at full size",
-                () -> passes(quiet.sealed(me, 1, 0, true)) && answers.getLast().length == Outbound.MAX_BYTES);
+        eventually("a trial is answered", () -> passes(quiet.sealed(me, 1, 0, true)));
+        assertThat(answers.getLast()).hasSize(Outbound.MAX_BYTES);
     }
 
     @Test
