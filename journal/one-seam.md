@@ -57,8 +57,6 @@ The first four were not measured apart. Of the 32 left, 11 broke rules of the li
 
 ## What is left
 
-- Sound that is cut longer than its pictures falls behind in numbers, and by reading gets gaps for that at a restart. So does a rung whose key frames are further apart than another's.
-- A lone playlist that becomes a ladder, or the reverse, loses its past.
 - Rungs get different numbers if their windows differ and all miss more than 32 segments, or if only a later one has parts of an unfinished segment.
 - A restart of one rendition from its first number is marked by the others a segment late, if they are ahead of it.
 - In DASH, a new period still begins where the shorter of sound and pictures ends, so the other's last segment is given again.

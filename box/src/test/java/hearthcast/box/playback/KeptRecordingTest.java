@@ -1,6 +1,7 @@
 package hearthcast.box.playback;
 
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -440,6 +441,68 @@ class KeptRecordingTest extends ChannelStage {
         assertThat(contents())
                 .containsAll(made("a", 0, encoderHasAll ? 60 : 15))
                 .containsAll(made("a", 45, 60));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true,running,40",
+        "true,plain,40",
+        "true,standby,40",
+        "true,running,3",
+        "false,running,40",
+        "false,plain,40",
+        "false,standby,40"
+    })
+    void anEventKeepsItsPastAsALonePlaylistBecomesALadderOrTheReverse(boolean wasLone, String who, int more)
+            throws Exception {
+        publisher(encoder, false);
+        for (int segment = 0; segment < 6; segment++) {
+            encodeAs(wasLone, segment);
+        }
+        if (!who.equals("running")) {
+            running.clear();
+        }
+        encoder.restart("b", 12);
+        for (int segment = 0; segment < more; segment++) {
+            encodeAs(!wasLone, segment);
+            if (running.isEmpty()) {
+                publisher(encoder, who.equals("standby"));
+            }
+        }
+        if (wasLone) {
+            encoder.end(HIGH, LOW);
+        } else {
+            encoder.write("top.m3u8", Files.readString(encoder.folder.resolve("top.m3u8")) + "#EXT-X-ENDLIST\n");
+        }
+        pass(20_000);
+
+        assertThat(states).containsEntry(running.getFirst(), State.ENDED);
+        for (String path : wasLone ? List.of("900.m3u8", "300.m3u8") : List.of("top.m3u8")) {
+            List<String> contents = new ArrayList<>();
+            for (var segment : PublishedNames.read(path, FollowingPlayer.get(cluster, path))
+                    .items()) {
+                if (segment.line().isUri()) {
+                    contents.add(FollowingPlayer.get(cluster, segment.line().text()));
+                }
+            }
+            assertThat(contents)
+                    .startsWith(made("a", 0, 6).toArray(String[]::new))
+                    .hasSize(6 + more);
+            assertThat(contents.subList(6, contents.size()))
+                    .allMatch(one -> one.startsWith("b "))
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    private void encodeAs(boolean isLone, int segment) throws IOException {
+        if (isLone) {
+            encoder.segment(segment, HIGH);
+            Files.move(encoder.folder.resolve("900.m3u8"), encoder.folder.resolve("top.m3u8"), REPLACE_EXISTING);
+        } else {
+            encoder.segment(segment, HIGH, LOW);
+            encoder.ladder(HIGH, LOW);
+        }
+        pass(SEGMENT_MS);
     }
 
     @Test

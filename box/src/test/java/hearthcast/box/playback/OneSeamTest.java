@@ -90,6 +90,23 @@ class OneSeamTest extends LadderStage {
         assertThat(outline("sound")).isEqualTo("a1 0..14 | b1 15..15");
     }
 
+    @ParameterizedTest
+    @CsvSource({"v sound, true", "sound v, true", "v sound, false", "sound v, false"})
+    void norDoesSoundThatIsCutLongerGetAny(String order, boolean isEvent) throws Exception {
+        Packager packager = new Packager("a", order.split(" "));
+        publish(isEvent ? packager : packager.sliding(20), false);
+        for (int n = 0; n < 5; n++) {
+            packager.make(1, "v");
+            packager.play(2);
+        }
+
+        packager.restart(0);
+        packager.play(3);
+
+        assertThat(outline("v")).isEqualTo("a1 0..14 | a2 0..2");
+        assertThat(outline("sound")).isEqualTo("a1 0..9 | a2 0..2");
+    }
+
     /** Ten segments of pictures, and fifteen of sound. */
     private static void playWithShorterSound(Packager packager) throws IOException {
         for (int n = 0; n < 5; n++) {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +137,9 @@ public final class LiveChannel {
 
     /** What a standby has given up waiting for, when it starts the channel. */
     private @Nullable Prologue unread;
+
+    /** Whether it is starting the next programme of an event whose encoder has changed its shape. That waits for nothing. */
+    private boolean isReshaping;
 
     /** Whether the channel has ended without its prologue. */
     private boolean isRecordingShort;
@@ -320,6 +324,8 @@ public final class LiveChannel {
             }
         } catch (Superseded _) {
             giveWay(title, nowMs);
+        } catch (LiveStream.Reshaped _) {
+            beginReshaped(nowMs);
         } catch (BadInput | UncheckedIOException e) {
             if (e instanceof BadInput && state == State.STARTING && isRemovedNow()) {
                 state = State.WITHDRAWN;
@@ -330,6 +336,16 @@ public final class LiveChannel {
             }
             throw e;
         }
+    }
+
+    private void beginReshaped(long nowMs) {
+        notices.accept(Reunion.reshapes(name));
+        Title earlier = Objects.requireNonNull(title);
+        successor = null;
+        endCheck = null;
+        unread = new Prologue(earlier.id(), Prologue.Kind.STOOD_BY_FOR);
+        leave(earlier, false, null, nowMs);
+        isReshaping = true;
     }
 
     /** That would be why a start is refused. It is no failure, for which a supervisor would start it again. */
@@ -535,6 +551,7 @@ public final class LiveChannel {
                 throw new IOException("cannot start " + name + ": " + e.getMessage(), e);
             }
             state = State.PUBLISHING;
+            isReshaping = false;
         }
     }
 
@@ -558,10 +575,15 @@ public final class LiveChannel {
 
     /** Whether it outwaits an encoder that is not running, and a cluster that fails it at the start. */
     private boolean waits() {
-        return standby || sawItRun;
+        return standby || sawItRun || isReshaping;
     }
 
     private boolean isTimeToStart(long nowMs) {
+        if (isReshaping) {
+            stream = begun ? stream : newStream().awaiting(unread);
+            begun = true;
+            return true;
+        }
         lookout.look(nowMs);
         if (!lookout.listsSegments() || lookout.hasEnded()) {
             RuntimeException problem = lookout.listsSegments() ? null : lookout.problem();
@@ -625,6 +647,7 @@ public final class LiveChannel {
         successor = null;
         reunited = null;
         unread = null;
+        isReshaping = false;
         endCheck = null;
         doubtedMs = Long.MAX_VALUE;
         onMoved(nowMs);

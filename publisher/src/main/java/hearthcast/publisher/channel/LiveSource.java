@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * tells a waiting publisher how its encoder is doing. For one thread at a time.
  */
 final class LiveSource {
+    private static final String VARIANT = "#EXT-X-STREAM-INF:";
+
     private final LiveTitle title;
     private final List<Watched> tops;
     private final Map<Watched, LiveManifest> manifests = new LinkedHashMap<>();
@@ -94,7 +97,17 @@ final class LiveSource {
                 .flatMap(manifest -> manifest.reloadedAfter(index).stream())
                 .flatMap(path -> Stream.ofNullable(index.playlists().get(path)))
                 .toList();
-        return !texts.isEmpty() && texts.stream().noneMatch(text -> text.contains("#EXT-X-STREAM-INF:"));
+        return !texts.isEmpty() && texts.stream().noneMatch(text -> text.contains(VARIANT));
+    }
+
+    /** Whether a top playlist lists playlists in that index and segments here, or the reverse. No player can follow that. */
+    boolean hasOtherShapeThan(TitleIndex index) {
+        return manifests.entrySet().stream().anyMatch(one -> {
+            String path = one.getKey().file().path();
+            String text = index.playlists().getOrDefault(path, "");
+            Set<String> reloaded = one.getValue().reloaded();
+            return !text.isEmpty() && !reloaded.isEmpty() && reloaded.contains(path) == text.contains(VARIANT);
+        });
     }
 
     /** Whether a listed segment has yet to be taken. */

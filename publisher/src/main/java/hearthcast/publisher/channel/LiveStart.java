@@ -76,6 +76,8 @@ final class LiveStart {
     private int otherEvent = -1;
     /** The channel's edition, if the last look for its index found that or a page out of reach. */
     private @Nullable Prologue unread;
+    /** Whether that is instead because its encoder has another shape. */
+    private boolean isReshaped;
 
     LiveStart(ListingGate gate, LiveEnv env, LiveStream first, Supplier<LiveStream> streams, Consumer<String> notices) {
         this.gate = gate;
@@ -329,7 +331,7 @@ final class LiveStart {
             return null;
         }
         if (unread != null) {
-            notices.accept(Reunion.begins(name));
+            notices.accept(isReshaped ? Reunion.reshapes(name) : Reunion.begins(name));
         }
         return stream.start(gate, isCompared ? new Predecessor(otherEvent) : null, ground, nowMs);
     }
@@ -379,6 +381,7 @@ final class LiveStart {
     private @Nullable Running findRunning() throws IOException {
         Title title = destination.catalogue().currentNow(name);
         unread = null;
+        isReshaped = false;
         otherEvent = title != null && title.id() == otherEvent ? otherEvent : -1;
         Running seen = title == null || !title.live()
                 ? null
@@ -398,6 +401,8 @@ final class LiveStart {
         }
         try {
             TitleIndex index = Pager.whole(head, title.id(), destination.store()::read);
+            isReshaped = stream.isReshaped(index);
+            unread = isReshaped ? new Prologue(title.id(), Prologue.Kind.UNREAD) : null;
             return stream.source().canFollow(index) ? new Running(title, index, newest, isClaimed) : null;
         } catch (Pager.Missing _) {
             unread = new Prologue(title.id(), Prologue.Kind.UNREAD);

@@ -80,6 +80,15 @@ public final class LiveStream {
 
     private static final String TERM_NOTE = "term";
 
+    /** It has to go on as another programme, to which the past is then joined. */
+    static final class Reshaped extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Reshaped() {
+            super("the encoder has changed between a lone playlist and a ladder");
+        }
+    }
+
     private final LiveEnv env;
     private final LiveTitle live;
     private final LiveSource source;
@@ -448,6 +457,12 @@ public final class LiveStream {
         return Objects.requireNonNull(last).recent();
     }
 
+    /** Whether its encoder has gone from a lone playlist to a ladder, or back, and that index has a past that would be lost. */
+    boolean isReshaped(TitleIndex index) {
+        return source.hasOtherShapeThan(index)
+                && (!index.pages().isEmpty() || hasLongPast(index, 2 * LiveChannel.RETURN_MS));
+    }
+
     /** Whether players get an MPD of it. */
     boolean hasMpd() {
         return lastIndex().playlists().values().stream().anyMatch(TitleIndex::isMpd);
@@ -508,6 +523,9 @@ public final class LiveStream {
             mending.poll(destination.store(), confirmed, nowMs);
         }
         refresh(nowMs);
+        if (dirty && last != null && isReshaped(lastIndex())) {
+            throw new Reshaped();
+        }
         ended = isEndDue(destination, nowMs) && mayEnd.getAsBoolean();
         // Standbys would take a publisher that holds its end back for dead, and then each other.
         boolean showsLife = source.hasEnded()

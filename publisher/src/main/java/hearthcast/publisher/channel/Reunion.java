@@ -94,6 +94,11 @@ final class Reunion {
                 + "'s past are out of reach. It goes on without that, and gets it back when they return";
     }
 
+    static String reshapes(String name) {
+        return "The encoder of " + name
+                + " has changed between a lone playlist and a ladder. Players have to load it again, and keep its past";
+    }
+
     /** What it last gave could not be listed. */
     void putOff(long nowMs) {
         lookMs = nowMs + RETRY_MS;

@@ -1,6 +1,7 @@
 package hearthcast.publisher.hls;
 
 import hearthcast.client.index.Piece;
+import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.Uris;
@@ -16,9 +17,11 @@ import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Rendition.Segment;
 import hearthcast.publisher.read.Variants;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -183,8 +186,12 @@ public final class HlsJoint {
         Map<String, String> formerPaths = new HashMap<>();
         later.forEach((path, top) -> {
             Playlist former = earlier.get(path);
-            if (top.isMultivariant() && former != null) {
+            if (top.isMultivariant() && former != null && former.isMultivariant()) {
                 formerPaths.putAll(Variants.counterparts(top, former));
+            } else if (top.isMultivariant() && former != null) {
+                variantsOf(top).forEach(variant -> formerPaths.put(variant, path));
+            } else if (former != null && former.isMultivariant()) {
+                variantsOf(former).limit(1).forEach(best -> earlier.put(path, earlier.get(best)));
             }
         });
         later.forEach((path, playlist) -> {
@@ -259,6 +266,17 @@ public final class HlsJoint {
         return version.isEmpty()
                 ? uri
                 : Uris.withQuery(uri, TrackLayout.VERSION_PARAMETER + "=" + version.substring(2));
+    }
+
+    /** The best first. A lone playlist stands for each, and the best for it. */
+    private static Stream<String> variantsOf(Playlist top) {
+        return top.items().stream()
+                .filter(item -> item.line().isUri())
+                .sorted(Comparator.comparingLong(
+                        item -> -PlaylistLine.wholeNumber(Objects.requireNonNullElse(item.described(), item.line())
+                                .attribute("BANDWIDTH"))))
+                .flatMap(item -> Stream.ofNullable(item.reference()))
+                .map(Reference::path);
     }
 
     private static Map<String, Playlist> playlistsOf(TitleIndex index) {

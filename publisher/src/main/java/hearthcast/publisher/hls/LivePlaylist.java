@@ -685,14 +685,16 @@ final class LivePlaylist {
     private void onTaken(Playlist source, List<Taken> taken, long nowMs) {
         runListedFrom = unabridgedFirst;
         Entry entry = Objects.requireNonNull(window.last());
-        seams.onTaken(new LiveSeams.Edge(
-                next - 1,
-                entry.sequence(),
-                entry.discontinuities(),
-                window.addedDiscontinuities(),
-                first + listed.size() - 1,
-                usualMs(),
-                nowMs));
+        seams.onTaken(
+                new LiveSeams.Edge(
+                        next - 1,
+                        entry.sequence(),
+                        entry.discontinuities(),
+                        window.addedDiscontinuities(),
+                        first + listed.size() - 1,
+                        usualMs(),
+                        nowMs),
+                track.isSubtitles());
         taken.getLast().date = isDated ? window.newestDate() : null;
         track.expectParts(ended ? null : parts.segment(next));
         title.madeMs.accumulateAndGet(time.madeMs(listedFrom(next)), Math::max);

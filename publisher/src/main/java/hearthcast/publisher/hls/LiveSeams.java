@@ -176,8 +176,8 @@ final class LiveSeams {
         private long adoptedSeam;
 
         /**
-         * Whether its newest pictures have come with sound or subtitles of far higher numbers, as when those are cut a little shorter.
-         * Their lead is then no time that it has missed.
+         * Whether its newest segment has come with others of far higher numbers, as when those are cut a little shorter. Their lead is
+         * then no time that it has missed.
          */
         private boolean trails;
 
@@ -323,11 +323,12 @@ final class LiveSeams {
             }
         }
 
-        void onTaken(Edge newest) {
+        /** @param mayLag whether it is often written late, as subtitles are */
+        void onTaken(Edge newest, boolean mayLag) {
             synchronized (LiveSeams.this) {
                 edge = newest;
-                if (hasPictures && newest.number == newest.last) {
-                    trails = others().filter(other -> !other.hasPictures)
+                if (!mayLag && newest.number == newest.last) {
+                    trails = others().filter(this::mayBeCutShorter)
                             .map(Lane::edge)
                             .anyMatch(other -> (trails || other.discontinuities == newest.discontinuities)
                                     && other.sequence - newest.sequence > APART);
@@ -569,7 +570,12 @@ final class LiveSeams {
         }
 
         private boolean isNumberedLowerThan(Lane other, long lead) {
-            return trails && !other.hasPictures && lead > APART;
+            return trails && mayBeCutShorter(other) && lead > APART;
+        }
+
+        /** Rungs are cut alike, unless their lengths show otherwise. */
+        private boolean mayBeCutShorter(Lane other) {
+            return !hasPictures || !other.hasPictures || other.edge().segmentMs < edge().segmentMs;
         }
 
         private boolean beganWith(Lane other) {

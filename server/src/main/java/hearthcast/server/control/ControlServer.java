@@ -160,11 +160,16 @@ public final class ControlServer implements AutoCloseable {
 
     /** For a caller that may know that the cluster has {@linkplain FirstIds never run}. */
     static ControlServer start(
-            ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers, LongConsumer meter, boolean isKnownNew)
+            ClusterDir cluster,
+            int index,
+            Path dataDir,
+            List<InetSocketAddress> peers,
+            LongConsumer meter,
+            boolean isKnownNew)
             throws IOException {
         Server me = cluster.spec().server(Role.CONTROL, "", index);
-        ControlServer server =
-                Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers, meter, isKnownNew));
+        ControlServer server = Resources.opening(
+                resources -> new ControlServer(resources, cluster, me, dataDir, peers, meter, isKnownNew));
         server.serve(me);
         server.signer.start();
         server.reconciler.start();

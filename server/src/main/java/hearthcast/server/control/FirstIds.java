@@ -51,8 +51,7 @@ final class FirstIds implements AutoCloseable {
         if (view == null || !Eras.isAsFounded(view.settings())) {
             return;
         }
-        if ((command instanceof Command.Begin || command instanceof Command.Allocate)
-                && !areTitlesPlaced) {
+        if ((command instanceof Command.Begin || command instanceof Command.Allocate) && !areTitlesPlaced) {
             if (log.read(state::nextTitle) == 0 && mayHaveRun(view, Set.of(Role.ORIGIN, Role.SCHEDULER))) {
                 log.commit(ControlEntry.REPEATABLE, new Command.StartIds(random.nextInt(LEAST_TITLE, MOST_TITLE), 0));
             }
@@ -60,7 +59,8 @@ final class FirstIds implements AutoCloseable {
         } else if (command instanceof Command.EnrolAll && !areSerialsPlaced) {
             if (log.read(state::nextSerial) == Enrolled.FIRST_SERIAL
                     && mayHaveRun(view, Set.of(Role.ORIGIN, Role.SCHEDULER, Role.LEDGER))) {
-                log.commit(ControlEntry.REPEATABLE, new Command.StartIds(0, random.nextLong(LEAST_SERIAL, MOST_SERIAL)));
+                log.commit(
+                        ControlEntry.REPEATABLE, new Command.StartIds(0, random.nextLong(LEAST_SERIAL, MOST_SERIAL)));
             }
             areSerialsPlaced = true;
         }

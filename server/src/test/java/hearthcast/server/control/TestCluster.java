@@ -135,7 +135,8 @@ public final class TestCluster implements AutoCloseable {
 
     public void startControl(int index) throws IOException {
         Path data = dir.dataDir(dir.spec().controls().get(index));
-        replicas.put(index, ControlServer.start(ClusterDir.open(dir.path()), index, data, List.of(), _ -> {}, isKnownNew));
+        replicas.put(
+                index, ControlServer.start(ClusterDir.open(dir.path()), index, data, List.of(), _ -> {}, isKnownNew));
     }
 
     public void stopControl(int index) {
