@@ -124,7 +124,7 @@ public final class LiveHls implements LiveManifest {
             // A new run is placed by those that go on. Pictures decide on a seam, and the longest leaves room for all.
             due.sort(Comparator.comparing((LivePlaylist one) -> one.newRunLength() > 0)
                     .thenComparing(one -> !one.seams().hasPictures())
-                    .thenComparing(one -> -one.newRunLength()));
+                    .thenComparingInt(one -> -one.newRunLength()));
             for (LivePlaylist one : due) {
                 changed |= one.settle(takes.test(one), nowMs);
             }
