@@ -1,5 +1,8 @@
 package hearthcast.server.scheduler;
 
+import java.util.stream.IntStream;
+import hearthcast.server.directory.Senders;
+import hearthcast.core.cap.Quota;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
@@ -63,6 +66,11 @@ public final class SchedulerProcess implements AutoCloseable {
                         ForgottenGrants.SECONDS_LEFT,
                         "Until grants from before its start, or of a scheduler that has left, have run out.",
                         forgotten::secondsLeft);
+        int region = cluster.spec().regionIndex(me.region());
+        // The ports are its own, so any earlier run has ended, and that one's loans run out while the directory is read.
+        List<Quota> quotas = IntStream.range(0, cluster.spec().regions().get(region).shardsPerScheduler())
+                .mapToObj(local -> Senders.quota(admin.metrics(), "shard", Integer.toString(local)))
+                .toList();
         DirectorySync directory =
                 resources.add(DirectorySync.start(cluster, me, dataDir, admin, wiring::beforeDirectoryEgress));
         directory.awaitChecked();
@@ -72,15 +80,14 @@ public final class SchedulerProcess implements AutoCloseable {
         directory.onChange(() -> forgotten.follow(directory.listing()));
         forgotten.follow(directory.listing());
         playedFromCaches = directory::playedFromCaches;
-        int region = cluster.spec().regionIndex(me.region());
         IspSeries isps = new IspSeries(admin.metrics());
         admin.metrics()
                 .gauge(
                         IspSeries.PREFIXES,
                         "Rows in its table of ISPs.",
                         () -> directory.isps().size());
-        for (int local = 0; local < cluster.spec().regions().get(region).shardsPerScheduler(); local++) {
-            shards.add(resources.add(new ShardHost(me, region, local, directory, admin, wiring, isps)));
+        for (int local = 0; local < quotas.size(); local++) {
+            shards.add(resources.add(new ShardHost(me, region, local, quotas.get(local), directory, admin, wiring, isps)));
         }
         directory.onChange(() -> shards.forEach(ShardHost::followDirectory));
         admin.metrics().gauge("scheduler_drained", "1 while drained.", () -> directory.isDrained() ? 1 : 0);

@@ -10,7 +10,6 @@ import hearthcast.daemon.ServerSockets;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.Tuning;
 import hearthcast.server.directory.DirectorySync;
-import hearthcast.server.directory.Senders;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
@@ -30,6 +29,7 @@ final class ShardHost implements AutoCloseable {
     private final DatagramSocket socket;
     private final int region;
     private final int local;
+    private final Quota quota;
     private final DirectorySync directory;
     private final AdminServer admin;
     private final Wiring wiring;
@@ -42,6 +42,7 @@ final class ShardHost implements AutoCloseable {
             Server me,
             int region,
             int local,
+            Quota quota,
             DirectorySync directory,
             AdminServer admin,
             Wiring wiring,
@@ -49,6 +50,7 @@ final class ShardHost implements AutoCloseable {
         this.isps = isps;
         this.region = region;
         this.local = local;
+        this.quota = quota;
         this.directory = directory;
         this.admin = admin;
         this.wiring = wiring;
@@ -107,7 +109,6 @@ final class ShardHost implements AutoCloseable {
         if (shard != null) {
             shard.moveTo(place);
         } else {
-            Quota quota = Senders.quota(admin.metrics(), "shard", Integer.toString(local));
             shard = Hosted.start(
                             loop,
                             new RoutedSocket(socket, directory),
