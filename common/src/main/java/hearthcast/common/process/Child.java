@@ -42,7 +42,10 @@ public final class Child {
     static Child start(List<String> wrapper, String name, List<String> args, List<String> jvmFlags, Path log) {
         List<String> command = new ArrayList<>(wrapper);
         command.add(JAVA.toString());
-        command.addAll(FLAGS.of(args.getFirst(), jvmFlags));
+        List<String> flags = FLAGS.of(args.getFirst(), jvmFlags);
+        // A build's class path is its one jar.
+        command.addAll(JvmFlags.archive(Path.of(System.getProperty("java.class.path")).resolveSibling(""), flags));
+        command.addAll(flags);
         command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), ChildMain.class.getName(), PROGRAM));
         command.addAll(args);

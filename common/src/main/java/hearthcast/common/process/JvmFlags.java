@@ -1,5 +1,6 @@
 package hearthcast.common.process;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,13 @@ final class JvmFlags {
         }
         flags.addAll(extra);
         return flags;
+    }
+
+    /** The flag for the build's archive of classes, if it has one that fits these flags. */
+    static List<String> archive(Path home, List<String> flags) {
+        Path file = home.resolve(flags.contains("-XX:+UseCompactObjectHeaders") ? "jvm/compact.jsa" : "jvm/classes.jsa");
+        boolean fits = flags.stream().noneMatch(flag -> flag.matches(".*(UseZGC|Xshare:off|MaxRAMPercentage).*"));
+        return fits && Files.isRegularFile(file) ? List.of("-XX:SharedArchiveFile=" + file) : List.of();
     }
 
     private boolean canRun(List<String> options) {

@@ -1,5 +1,6 @@
 package hearthcast.common.process;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -48,6 +49,20 @@ class JvmFlagsTest {
         assertThat(launched)
                 .filteredOn(flag -> flag.startsWith("-X"))
                 .isEqualTo(own.stream().filter(flag -> flag.startsWith("-X")).toList());
+    }
+
+    @Test
+    void aSchedulerKeepsSmallPointersOnALargeMachine() throws IOException {
+        Path java = Path.of(System.getProperty("java.home"), "bin/java");
+        List<String> command = new ArrayList<>(List.of(java.toString()));
+        command.addAll(new JvmFlags(java).of("scheduler", List.of("-XX:MaxRAM=256g", "-Xms64m")));
+        command.addAll(List.of("-XX:+PrintFlagsFinal", "-version"));
+
+        assertThat(new ProcessBuilder(command).start().inputReader().readAllLines())
+                .filteredOn(line -> line.contains(" UseCompressedOops "))
+                .singleElement()
+                .asString()
+                .contains("= true");
     }
 
     @Test
