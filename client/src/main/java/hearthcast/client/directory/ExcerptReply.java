@@ -50,7 +50,7 @@ public record ExcerptReply(
     }
 
     public byte[] toBytes() {
-        Packer out = new Packer(offer.head().length + titles.length + NUMBERS_BYTES)
+        Packer out = new Packer(offer.head().length + NUMBERS_BYTES)
                 .number(offer.rotations().size());
         offer.rotations().forEach(rotation -> out.sized(Json.MAPPER.writeValueAsBytes(rotation)));
         return out.sized(offer.head())
@@ -61,8 +61,7 @@ public record ExcerptReply(
                 .number(version)
                 .flag(mayWatch)
                 .flag(hearsAllSchedulers)
-                .sized(titles)
-                .toBytes();
+                .endWith(titles);
     }
 
     static ExcerptReply parse(byte[] bytes) throws Rejected {

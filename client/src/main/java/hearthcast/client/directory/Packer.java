@@ -60,6 +60,14 @@ final class Packer {
         return Arrays.copyOf(out, size);
     }
 
+    /** As {@code sized(last).toBytes()}, which would copy them twice. */
+    byte[] endWith(byte[] last) {
+        number(last.length);
+        byte[] all = Arrays.copyOf(out, size + last.length);
+        System.arraycopy(last, 0, all, size, last.length);
+        return all;
+    }
+
     private void makeRoom(int bytes) {
         if (size + bytes > out.length) {
             out = Arrays.copyOf(out, 2 * (size + bytes));

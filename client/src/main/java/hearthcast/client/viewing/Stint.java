@@ -30,7 +30,7 @@ public final class Stint {
     }
 
     public boolean isEmpty() {
-        return toNumbers().length <= 1;
+        return length() <= 1;
     }
 
     public Stint plus(int title, ViewTally tally, long amount) {
@@ -43,10 +43,14 @@ public final class Stint {
     /** Without the zeros at its end. */
     @JsonValue
     public int[] toNumbers() {
+        return Arrays.copyOf(numbers, length());
+    }
+
+    private int length() {
         int length = numbers.length;
         while (length > 0 && numbers[length - 1] == 0) {
             length--;
         }
-        return Arrays.copyOf(numbers, length);
+        return length;
     }
 }

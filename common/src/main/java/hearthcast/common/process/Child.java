@@ -44,7 +44,8 @@ public final class Child {
         command.add(JAVA.toString());
         List<String> flags = FLAGS.of(args.getFirst(), jvmFlags);
         // A build's class path is its one jar.
-        command.addAll(JvmFlags.archive(Path.of(System.getProperty("java.class.path")).resolveSibling(""), flags));
+        command.addAll(
+                JvmFlags.archive(Path.of(System.getProperty("java.class.path")).resolveSibling(""), flags));
         command.addAll(flags);
         command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), ChildMain.class.getName(), PROGRAM));

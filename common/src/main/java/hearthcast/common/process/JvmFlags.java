@@ -41,7 +41,8 @@ final class JvmFlags {
 
     /** The flag for the build's archive of classes, if it has one that fits these flags. */
     static List<String> archive(Path home, List<String> flags) {
-        Path file = home.resolve(flags.contains("-XX:+UseCompactObjectHeaders") ? "jvm/compact.jsa" : "jvm/classes.jsa");
+        Path file =
+                home.resolve(flags.contains("-XX:+UseCompactObjectHeaders") ? "jvm/compact.jsa" : "jvm/classes.jsa");
         boolean fits = flags.stream().noneMatch(flag -> flag.matches(".*(UseZGC|Xshare:off|MaxRAMPercentage).*"));
         return fits && Files.isRegularFile(file) ? List.of("-XX:SharedArchiveFile=" + file) : List.of();
     }

@@ -4,7 +4,6 @@ import hearthcast.client.admin.Metrics;
 import hearthcast.client.directory.Played;
 import hearthcast.client.directory.Played.Tally;
 import hearthcast.common.io.Json;
-import hearthcast.protocol.TokenBucket;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import java.util.LinkedHashMap;
@@ -19,14 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class PlayedDesk {
     private static final int MOST_STARTS = 64;
 
-    /** In a large fleet a few homes carry the totals as well as all would. */
+    /** A fleet that reports more often than this is large. A few of its homes carry the totals as well as all would. */
     private static final int TALLIES_PER_S = 400;
+
+    private static final int CARRIERS_ONE_IN = 32;
 
     private final String scheduler;
     private final double startedS;
     private final Played own;
     private final Metrics metrics;
-    private final TokenBucket tallies;
+    private long second;
+    private int reports;
+    private boolean isLarge;
 
     /** By their labels, the one that was heard of longest ago first. */
     private final SequencedMap<List<String>, Played> heard = new LinkedHashMap<>();
@@ -36,7 +39,7 @@ final class PlayedDesk {
         this.startedS = startedS;
         this.own = own;
         this.metrics = metrics;
-        tallies = new TokenBucket(nowUs);
+        second = nowUs / 1_000_000;
     }
 
     /** Takes what a home has shown, and returns the tally for it to show next, unless enough homes have one. */
@@ -46,8 +49,13 @@ final class PlayedDesk {
                 hear(tally);
             }
         }
-        tallies.fill(TALLIES_PER_S, TALLIES_PER_S, nowUs);
-        return tallies.take(1) == 0
+        if (nowUs / 1_000_000 > second) {
+            isLarge = nowUs / 1_000_000 == second + 1 && reports > TALLIES_PER_S;
+            second = nowUs / 1_000_000;
+            reports = 0;
+        }
+        reports++;
+        return (isLarge || reports > TALLIES_PER_S) && reports % CARRIERS_ONE_IN != 0
                 ? null
                 : sealed(new Tally(scheduler, startedS, own.counts(), keyring.currentEpoch(), 0), keyring);
     }

@@ -7,12 +7,11 @@ import hearthcast.core.scheduler.Hearing;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Scatter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * What a sample of one scheduler's homes has said last. It keeps the networks whose salted hashes are lowest, and a few homes of
@@ -59,9 +58,24 @@ public final class Voices implements Hearing {
 
     private record Place(int topic, Voice voice) {}
 
+    /** Every beat from a carrier's network comes here, so turning one away must cost next to nothing. */
+    private static final class Network {
+        final Long2ObjectHashMap<Place> places = new Long2ObjectHashMap<>();
+
+        /** By topic. */
+        final int[] taken = new int[TOPICS.size() + 1];
+
+        void remove(long home) {
+            Place place = places.remove(home);
+            if (place != null) {
+                taken[place.topic]--;
+            }
+        }
+    }
+
     private final long salt;
     private final LongSupplier clockMs;
-    private final NavigableMap<Long, Map<Long, Place>> byRank = new TreeMap<>();
+    private final NavigableMap<Long, Network> byRank = new TreeMap<>();
     private volatile long lastRank = Long.MAX_VALUE;
 
     public Voices(long salt, LongSupplier clockMs) {
@@ -77,22 +91,30 @@ public final class Voices implements Hearing {
 
     /** @param address one at which the home has shown that it gets answers */
     @Override
-    public synchronized void hear(long home, long address, List<Long> words) {
-        if (!wants(address)) {
+    public void hear(long home, long address, List<Long> words) {
+        if (wants(address)) {
+            keep(
+                    home,
+                    network(address),
+                    words.size() > Word.MOST ? words.subList(0, Word.MOST) : words,
+                    clockMs.getAsLong());
+        }
+    }
+
+    private synchronized void keep(long home, long network, List<Long> words, long nowMs) {
+        long rank = rank(network);
+        if (rank > lastRank) {
             return;
         }
-        long network = network(address);
-        Map<Long, Place> homes = byRank.computeIfAbsent(rank(network), _ -> new HashMap<>());
-        List<Long> kept = words.stream().limit(Word.MOST).toList();
-        int topic = topicOf(kept);
+        Network homes = byRank.computeIfAbsent(rank, _ -> new Network());
+        int topic = topicOf(words);
         homes.remove(home);
-        long taken =
-                homes.values().stream().filter(place -> place.topic == topic).count();
-        if (!kept.isEmpty() && taken < MOST_HOMES_OF_NETWORK) {
-            homes.put(home, new Place(topic, new Voice(home, network, clockMs.getAsLong(), kept)));
+        if (!words.isEmpty() && homes.taken[topic] < MOST_HOMES_OF_NETWORK) {
+            homes.taken[topic]++;
+            homes.places.put(home, new Place(topic, new Voice(home, network, nowMs, List.copyOf(words))));
         }
-        if (homes.isEmpty()) {
-            byRank.remove(rank(network));
+        if (homes.places.isEmpty()) {
+            byRank.remove(rank);
             lastRank = byRank.size() < MOST_NETWORKS ? Long.MAX_VALUE : lastRank;
         } else if (byRank.size() > MOST_NETWORKS) {
             byRank.pollLastEntry();
@@ -111,23 +133,29 @@ public final class Voices implements Hearing {
     public synchronized List<Voice> recent() {
         long nowMs = clockMs.getAsLong();
         List<Voice> voices = new ArrayList<>();
-        for (Map<Long, Place> homes : byRank.values()) {
-            homes.values().removeIf(place -> !place.voice.isRecent(nowMs));
-            homes.values().forEach(place -> voices.add(place.voice.shifted(-nowMs)));
+        for (Network homes : byRank.values()) {
+            for (Place place : new ArrayList<>(homes.places.values())) {
+                if (place.voice.isRecent(nowMs)) {
+                    voices.add(place.voice.shifted(-nowMs));
+                } else {
+                    homes.remove(place.voice.home);
+                }
+            }
         }
-        if (byRank.values().removeIf(Map::isEmpty)) {
+        if (byRank.values().removeIf(homes -> homes.places.isEmpty())) {
             lastRank = Long.MAX_VALUE;
         }
         return voices;
     }
 
     private static int topicOf(List<Long> words) {
-        return words.stream()
-                .flatMap(packed -> Word.unpack(packed).stream())
-                .mapToInt(word -> TOPICS.indexOf(word.subject().service()))
-                .filter(topic -> topic >= 0)
-                .min()
-                .orElse(TOPICS.size());
+        int first = TOPICS.size();
+        for (int at = 0; at < words.size(); at++) {
+            Word word = Word.unpack(words.get(at)).orElse(null);
+            int topic = word == null ? -1 : TOPICS.indexOf(word.subject().service());
+            first = topic < 0 ? first : Math.min(first, topic);
+        }
+        return first;
     }
 
     private long rank(long network) {

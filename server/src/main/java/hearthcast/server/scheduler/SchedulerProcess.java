@@ -1,12 +1,10 @@
 package hearthcast.server.scheduler;
 
-import java.util.stream.IntStream;
-import hearthcast.server.directory.Senders;
-import hearthcast.core.cap.Quota;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.common.process.Resources;
+import hearthcast.core.cap.Quota;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.daemon.admin.Access;
@@ -14,6 +12,7 @@ import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.server.control.FleetHealth;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.Senders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,8 +67,10 @@ public final class SchedulerProcess implements AutoCloseable {
                         "Until grants from before its start, or of a scheduler that has left, have run out.",
                         forgotten::secondsLeft);
         int region = cluster.spec().regionIndex(me.region());
-        // The ports are its own, so any earlier run has ended, and that one's loans run out while the directory is read.
-        List<Quota> quotas = IntStream.range(0, cluster.spec().regions().get(region).shardsPerScheduler())
+        // The ports are its own, so any earlier run has ended, and that one's loans run out while the directory is
+        // read.
+        List<Quota> quotas = IntStream.range(
+                        0, cluster.spec().regions().get(region).shardsPerScheduler())
                 .mapToObj(local -> Senders.quota(admin.metrics(), "shard", Integer.toString(local)))
                 .toList();
         DirectorySync directory =
@@ -87,7 +89,8 @@ public final class SchedulerProcess implements AutoCloseable {
                         "Rows in its table of ISPs.",
                         () -> directory.isps().size());
         for (int local = 0; local < quotas.size(); local++) {
-            shards.add(resources.add(new ShardHost(me, region, local, quotas.get(local), directory, admin, wiring, isps)));
+            shards.add(
+                    resources.add(new ShardHost(me, region, local, quotas.get(local), directory, admin, wiring, isps)));
         }
         directory.onChange(() -> shards.forEach(ShardHost::followDirectory));
         admin.metrics().gauge("scheduler_drained", "1 while drained.", () -> directory.isDrained() ? 1 : 0);

@@ -3,6 +3,7 @@ package hearthcast.server.viewing;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import hearthcast.client.viewing.Stint;
 import hearthcast.client.viewing.ViewTally;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
@@ -34,10 +35,13 @@ public record Diary(long home, long ageMs, String isp, String release, List<Stin
     }
 
     public List<Stint> latest() {
-        return minutes.stream()
-                .filter(minute -> !minute.isEmpty())
-                .limit(LATEST_MINUTES)
-                .toList();
+        List<Stint> latest = new ArrayList<>(LATEST_MINUTES);
+        for (int at = 0; at < minutes.size() && latest.size() < LATEST_MINUTES; at++) {
+            if (!minutes.get(at).isEmpty()) {
+                latest.add(minutes.get(at));
+            }
+        }
+        return latest;
     }
 
     /** Not a number if these minutes have nothing to tell it by. */

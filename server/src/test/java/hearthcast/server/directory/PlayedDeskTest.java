@@ -13,6 +13,7 @@ import hearthcast.protocol.auth.Keyring;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlayedDeskTest {
@@ -45,6 +46,21 @@ class PlayedDeskTest {
         }
 
         assertThat(heard()).isEqualTo(64);
+    }
+
+    @Test
+    void everyHomeOfASmallFleetCarriesATallyAndAFewOfALargeOne() {
+        assertThat(carriers(1, 400)).isEqualTo(400);
+        assertThat(carriers(2, 400)).isEqualTo(400);
+        carriers(3, 1_000);
+        assertThat(carriers(4, 1_000)).isBetween(20L, 50L);
+        assertThat(carriers(6, 10)).isEqualTo(10);
+    }
+
+    private long carriers(long second, int reports) {
+        return IntStream.range(0, reports)
+                .filter(report -> survivor.exchange(List.of(), KEYS, second * 1_000_000 + report) != null)
+                .count();
     }
 
     private void show(Tally tally) {
