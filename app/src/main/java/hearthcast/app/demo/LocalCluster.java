@@ -45,6 +45,12 @@ final class LocalCluster implements AutoCloseable {
     void start(List<String> origins, Consumer<String> progress) throws IOException, InterruptedException {
         List<Server> servers = cluster.spec().servers();
         servers.forEach(this::startServer);
+        // Homes that enrol while a server is silent would not get the ids that the manual's examples use.
+        try (AdminClient client = AdminClient.of(cluster.join().tls(), null)) {
+            for (Server server : servers) {
+                await(server.name(), () -> serves(client, server, progress));
+            }
+        }
         for (int index = 0; index < BOXES; index++) {
             startHome("box", index, List.of("--slots", "8", "--upload-mbps", "200"));
         }
@@ -53,12 +59,6 @@ final class LocalCluster implements AutoCloseable {
         startHome("viewer", 0, viewer);
         for (Path home : homes) {
             await(home.getFileName().toString(), () -> Files.exists(home.resolve(BoxInfo.FILE)));
-        }
-
-        try (AdminClient client = AdminClient.of(cluster.join().tls(), null)) {
-            for (Server server : servers) {
-                await(server.name(), () -> serves(client, server, progress));
-            }
         }
     }
 
