@@ -4,6 +4,7 @@ import static hearthcast.daemon.cli.Options.requireWithin;
 
 import hearthcast.lab.bench.origin.OriginBench;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -45,8 +46,9 @@ final class BenchOriginCommand implements Callable<Integer> {
     @Option(
             names = "--overload",
             paramLabel = "X",
-            description = "Instead, lift the cap, search upwards for the best rate, and offer so many times that.")
-    int overload;
+            split = ",",
+            description = "Instead, lift the cap, and for each X find the best rate and offer so many times that.")
+    List<Integer> overloads = List.of();
 
     @Option(names = "--dir", paramLabel = "DIR", description = "A folder on the disk to use; left as it was.")
     Path dir = Path.of(System.getProperty("java.io.tmpdir"));
@@ -59,9 +61,9 @@ final class BenchOriginCommand implements Callable<Integer> {
         requireWithin("--segment-kb", segmentKb, 1, 32_000);
         requireWithin("--files", files, 1, Math.min(1_000_000, MOST_DISK_KB / segmentKb));
         requireWithin("--seconds", seconds, 1, 600);
-        requireWithin("--overload", overload, 0, 10);
+        overloads.forEach(times -> requireWithin("--overload", times, 1, 10));
         var settings = new OriginBench.Settings(
-                cores, rate, capMbps * 125_000L, segmentKb * 1_000, files, HOMES, seconds, overload);
+                cores, rate, capMbps * 125_000L, segmentKb * 1_000, files, HOMES, seconds, overloads);
         return BenchCommand.run(command, dir, progress -> OriginBench.run(dir, settings, progress));
     }
 }

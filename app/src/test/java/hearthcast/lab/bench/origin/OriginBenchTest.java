@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +20,7 @@ class OriginBenchTest {
     @Test
     void theOriginAndNginxServeTheSameBytes() throws IOException {
         Map<String, Object> result =
-                OriginBench.run(dir, new OriginBench.Settings(1, 20, 1_000_000, 20_000, 10, 4, 1, 0), _ -> {});
+                OriginBench.run(dir, new OriginBench.Settings(1, 20, 1_000_000, 20_000, 10, 4, 1, List.of()), _ -> {});
 
         assertThat(result).containsEntry("wrong", 0L);
         assertThat((Long) result.get("transfers_per_cpu_s")).isPositive();

@@ -1,5 +1,6 @@
 package hearthcast.lab.bench.origin;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import hearthcast.lab.rig.DelayLine;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Mac;
@@ -16,9 +17,15 @@ import java.util.stream.IntStream;
 final class Homes implements AutoCloseable {
     private static final int TURN_US = 1_000;
 
+    // Beyond these the generator would drown in its own connections, and read nothing in time.
+    private static final int NEW_PER_TURN = 16;
+    private static final int MOST_OPEN = 8_000;
+    private static final long MOST_LATE_US = 250_000;
+
     private final Film film;
     private final StandInShard desk;
     private final long origin;
+    private final AtomicInteger open = new AtomicInteger();
     private final List<Loop> loops;
     private final List<OriginDialer> dialers;
 
@@ -56,8 +63,16 @@ final class Homes implements AutoCloseable {
             loop.at(trial.dueUs(from), () -> {
                 long nowUs = Loop.nowUs();
                 int request = from;
-                for (; request < trial.requests && trial.dueUs(request) <= nowUs; request += loops.size()) {
-                    new Fetch(trial, request, loop).start(mac);
+                for (int made = 0;
+                        made < NEW_PER_TURN && request < trial.requests && trial.dueUs(request) <= nowUs;
+                        request += loops.size()) {
+                    boolean isNew = !dialers.get(request % dialers.size()).keeps(origin);
+                    if (isNew && (open.get() >= MOST_OPEN || nowUs - trial.dueUs(request) > MOST_LATE_US)) {
+                        trial.onUnsent();
+                    } else {
+                        made += isNew ? 1 : 0;
+                        new Fetch(trial, request, loop).start(mac);
+                    }
                 }
                 ask(trial, loop, mac, request);
             });
@@ -81,6 +96,7 @@ final class Homes implements AutoCloseable {
 
         void start(Mac mac) {
             int home = request % dialers.size();
+            open.incrementAndGet();
             call = dialers.get(home)
                     .dial(origin, desk.lease(mac, HomeId.of(0, 0, home + 1L), Film.key(file)), 0, Chunks.COUNT, this);
         }
@@ -112,6 +128,7 @@ final class Homes implements AutoCloseable {
         }
 
         private void close() {
+            open.decrementAndGet();
             patience.cancel();
             call.close(Proof.NONE);
         }

@@ -10,6 +10,7 @@ import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.ControlClient;
 import hearthcast.transport.media.Signer;
+import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,13 +26,14 @@ public final class OriginBench {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final double STEP = 1.15;
     private static final double HELD_SHARE = 0.95;
-    private static final int SPELLS = 4;
+    private static final double CALM_SHARE = 0.7;
+    private static final int LONGEST_RECOVERY_S = 60;
     private static final int COLD_TURNS = 4;
 
     /** Above any machine's rate, and yet near enough for the shards to be told within a second. */
     private static final long NO_CAP_BYTES_PER_S = 50_000_000_000L;
 
-    /** With an {@code overload} of 0 it is compared with nginx. Otherwise it has no cap, and the search starts at {@code perS}. */
+    /** Without {@code overloads} it is compared with nginx. Otherwise it has no cap, and the search starts at {@code perS}. */
     public record Settings(
             int cores,
             int perS,
@@ -40,7 +42,7 @@ public final class OriginBench {
             int files,
             int homes,
             int seconds,
-            int overload) {}
+            List<Integer> overloads) {}
 
     private final Settings settings;
     private final Consumer<String> progress;
@@ -63,7 +65,7 @@ public final class OriginBench {
         film = new Film(settings.files, settings.segmentBytes);
         ClusterSpec spec = new ClusterBuilder(ClusterBuilder.freePorts())
                 .region(BenchCluster.REGION, 1, 1, Region.UNLIMITED)
-                .capBytesPerS(settings.overload == 0 ? settings.capBytesPerS : NO_CAP_BYTES_PER_S)
+                .capBytesPerS(settings.overloads.isEmpty() ? settings.capBytesPerS : NO_CAP_BYTES_PER_S)
                 .build();
         local = resources.add(new BenchCluster(under, dir -> NewCluster.init(dir, spec), ClusterBuilder.LOOPBACK));
         Server origin = local.servers(Role.ORIGIN).getFirst();
@@ -89,7 +91,7 @@ public final class OriginBench {
             bench.ofOrigin("just started", bench.drawn(settings.perS, settings.seconds));
             bench.ofOrigin("each file twice", bench.inTurn(2));
             bench.ofOrigin("warming up", bench.drawn(settings.perS, settings.seconds));
-            if (settings.overload == 0) {
+            if (settings.overloads.isEmpty()) {
                 bench.compare();
             } else {
                 bench.overload();
@@ -164,31 +166,34 @@ public final class OriginBench {
      */
     private void overload() {
         homes.readUnwoken();
-        OriginTrial over = drawn(1, 0);
-        List<Double> shares = new ArrayList<>();
+        List<Map<String, Object>> spells = new ArrayList<>();
         long best = bestFrom(settings.perS);
-        long bests = 0;
-        long finished = 0;
-        long lent = 0;
-        for (int spell = 0; spell < SPELLS; spell++) {
-            best = bestFrom((double) best);
-            OriginTrial trial =
-                    ofOrigin("overloaded", drawn((double) best * settings.overload, Math.ceilDiv(settings.seconds, 2)));
-            shares.add(ratio(trial.inTimePerS(), best));
-            bests += best;
-            finished += trial.inTimePerS();
-            lent += lentPerS;
-            over.add(trial);
+        for (int times : settings.overloads) {
+            best = bestFrom(CALM_SHARE * (double) best);
+            OriginTrial trial = ofOrigin("overloaded", drawn((double) best * times, settings.seconds));
+            Map<String, Object> spell = new LinkedHashMap<>();
+            spell.put("times", times);
+            spell.put("best_transfers_per_s", best);
+            spell.put("sent_per_s", (trial.requests - trial.unsent.sum()) / settings.seconds);
+            spell.put("transfers_per_s", trial.inTimePerS());
+            spell.put("share_of_best", ratio(trial.inTimePerS(), best));
+            spell.put("lent_transfers_per_s", lentPerS);
+            spell.put("refused", trial.refusedUs.getTotalCount());
+            spell.put("lost", trial.lost());
+            spell.put("back_after_s", secondsUntilItHolds(CALM_SHARE * (double) best));
+            spells.add(spell);
         }
-        report("", over);
-        result.put("transfers_per_s", finished / SPELLS);
-        result.put("best_transfers_per_s", bests / SPELLS);
-        result.put("offered_per_s", bests * settings.overload / SPELLS);
-        result.put("share_of_best", ratio(finished, bests));
-        result.put("share_by_spell", shares);
-        result.put("refused", over.refusedUs.getTotalCount());
-        result.put("refused_p99_ms", OriginTrial.ms(over.refusedUs, 99));
-        result.put("lent_transfers_per_s", lent / SPELLS);
+        result.put("spells", spells);
+    }
+
+    private int secondsUntilItHolds(double perS) {
+        long fromUs = Loop.nowUs();
+        int seconds = 0;
+        while (seconds < LONGEST_RECOVERY_S
+                && (double) ofOrigin("recovering", drawn(perS, 1)).inTimePerS() < HELD_SHARE * perS) {
+            seconds = (int) Math.ceilDiv(Loop.nowUs() - fromUs, 1_000_000);
+        }
+        return seconds;
     }
 
     /** The most that is finished in time at any rate offered, from this one up to the first that it falls well short of. */

@@ -22,6 +22,10 @@ final class OriginTrial {
     final Histogram refusedUs = new ConcurrentHistogram(PATIENCE_US, 2);
     final LongAdder wrong = new LongAdder();
 
+    /** Of those that are lost, the ones that the generator could not send. */
+    final LongAdder unsent = new LongAdder();
+
+
     private final IntUnaryOperator files;
     private final long startUs = Loop.nowUs() + NOTICE_US;
     private final LongAdder ended = new LongAdder();
@@ -53,6 +57,11 @@ final class OriginTrial {
 
     void onRefused(int request) {
         record(refusedUs, request);
+    }
+
+    void onUnsent() {
+        unsent.increment();
+        onFailed();
     }
 
     void onFailed() {
