@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import hearthcast.protocol.message.CapacityDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.origin.Origin;
@@ -23,6 +24,21 @@ class SharesTest {
 
         origin.canSend(1_000_000_000);
         assertThat(lentBytesPerS()).isEqualTo(97_500_000);
+    }
+
+    @Test
+    void anOriginThatIsShortOfCpuAsksForFewerBids() {
+        Origin origin = stage.origin(1_000_000_000);
+        stage.shard(Stage.SHARD_A);
+        assertThat(toldBidsPerS()).isGreaterThan(30_000);
+
+        origin.canSend(200_000_000);
+        assertThat(toldBidsPerS()).isEqualTo(6_250);
+    }
+
+    private long toldBidsPerS() {
+        stage.runMs(1_000);
+        return stage.sent(CapacityDecoder.TEMPLATE_ID).getLast().read(new CapacityDecoder()).bidsPerS();
     }
 
     private long lentBytesPerS() {

@@ -271,7 +271,10 @@ public final class OriginProcess implements AutoCloseable {
 
     private void canSend(long bytesPerS) {
         ableBytesPerS = bytesPerS;
-        origin.with(core -> core.canSend(bytesPerS));
+        origin.with(core -> {
+            core.canSend(bytesPerS);
+            core.lineCarries(uploaders.lineBytesPerS());
+        });
     }
 
     /** Returns once the origin knows roughly how its disk compares with the others'. */

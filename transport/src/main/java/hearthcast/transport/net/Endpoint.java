@@ -1,5 +1,9 @@
 package hearthcast.transport.net;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.channel.unix.Socket;
 import hearthcast.BadInput;
 import hearthcast.protocol.Address;
 import io.netty.channel.ChannelFuture;
@@ -17,6 +21,12 @@ public final class Endpoint implements AutoCloseable {
 
     private static final int BACKLOG = 4_096;
     private static final int ACCEPTS_PER_TURN = 64;
+
+    /** The kernel hands over the oldest first, so a long backlog that is taken slowly holds only homes that have given up. */
+    private static final int SWAMPED_BACKLOG = 32;
+
+    private static final long SWAMPED_PAUSE_US = 5_000;
+    private static final long SWAMPED_FOR_US = 1_000_000;
     private static final long ACCEPT_AGAIN_US = 100_000;
 
     /** Where the kernel cannot be asked what is unsent, a small buffer bounds it. */
@@ -86,6 +96,8 @@ public final class Endpoint implements AutoCloseable {
     }
 
     private final class Acceptor extends ChannelInboundHandlerAdapter {
+        private Loop.Timer relief = Loop.Timer.NONE;
+
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             SocketChannel channel = (SocketChannel) accepted;
@@ -98,6 +110,29 @@ public final class Endpoint implements AutoCloseable {
                 channel.unsafe().closeForcibly();
             } else {
                 by.accept(channel);
+                if (listener.config().isAutoRead() && by.isSwamped()) {
+                    setBacklog(SWAMPED_BACKLOG);
+                    pauseWhileSwamped(by);
+                }
+            }
+        }
+
+        private void pauseWhileSwamped(Uploaders by) {
+            boolean isSwamped = by.isSwamped();
+            listener.config().setAutoRead(!isSwamped);
+            relief.cancel();
+            relief = isSwamped
+                    ? loop.after(SWAMPED_PAUSE_US, () -> pauseWhileSwamped(by))
+                    : loop.after(SWAMPED_FOR_US, () -> setBacklog(BACKLOG));
+        }
+
+        private void setBacklog(int connections) {
+            if (listener.isOpen() && listener instanceof UnixChannel unix) {
+                try {
+                    new Socket(unix.fd().intValue()).listen(connections);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
             }
         }
 

@@ -58,13 +58,16 @@ final class Uploader {
             arrivedUs = nowUs;
         }
         Loop loop = turns.loop;
-        loop.execute(() -> loop.netty().register(channel).addListener(registered -> {
-            arrivedUs = nowUs;
-            arriving.decrementAndGet();
-            if (registered.isSuccess()) {
-                loop.guard(() -> accept(channel));
-            }
-        }));
+        loop.execute(() -> {
+            long beganUs = Loop.nowUs();
+            loop.netty().register(channel).addListener(registered -> {
+                arrivedUs = nowUs;
+                arriving.decrementAndGet();
+                if (registered.isSuccess()) {
+                    loop.guard(() -> accept(channel, beganUs));
+                }
+            });
+        });
     }
 
     /** How far behind the loop is with new connections. From any thread. */
@@ -72,7 +75,7 @@ final class Uploader {
         return Triage.lateUs(new Backlog(arriving.get(), Loop.nowUs() - arrivedUs, 0));
     }
 
-    private void accept(Channel channel) {
+    private void accept(Channel channel, long beganUs) {
         if (connections >= maxConnections) {
             dropIdlest();
         }
@@ -83,6 +86,7 @@ final class Uploader {
             Holder holder = new Holder(channel);
             holder.onAnswered();
             holder.watch(LONGEST_REQUEST_BYTES);
+            holder.unrewardedUs = Loop.nowUs() - beganUs;
         }
     }
 
@@ -111,12 +115,16 @@ final class Uploader {
 
         private boolean isWritten;
 
+        /** What taking the connection cost, until it has carried a transfer. */
+        private long unrewardedUs;
+
         Holder(Channel channel) {
             super(turns.loop, channel);
         }
 
         @Override
         void onFrame(DirectBuffer frame) {
+            long beganUs = Loop.nowUs();
             if (answer != null) {
                 turns.poll(answer);
             }
@@ -131,6 +139,9 @@ final class Uploader {
                 turnAway(false);
             } else {
                 serve(packet);
+            }
+            if (!(answer instanceof Response) && !all.refusals.spend(Loop.nowUs() - beganUs, Loop.nowUs())) {
+                drop();
             }
         }
 
@@ -207,6 +218,7 @@ final class Uploader {
 
         void onWritten() {
             isWritten = true;
+            unrewardedUs = 0;
             onAnswered();
         }
 
@@ -221,6 +233,7 @@ final class Uploader {
         @Override
         void onClosing() {
             connections--;
+            var _ = all.refusals.spend(unrewardedUs, Loop.nowUs());
             idle.remove(this);
         }
 

@@ -16,12 +16,14 @@ public final class Uploaders {
     final List<Uploader> uploaders;
 
     final Pacer pacer;
+    final Refusals refusals;
     final FullLine line = new FullLine();
     final LongAdder delivered = new LongAdder();
     final LongAdder lost = new LongAdder();
     private final LongAdder tickets = new LongAdder();
     private final LongAdder turnedAway = new LongAdder();
     private int next;
+    private volatile long lineBytesPerS = Capacity.UNLIMITED;
 
     /**
      * @param source must be thread-safe
@@ -33,6 +35,7 @@ public final class Uploaders {
         this.store = store;
         this.pacer = pacer;
         this.headDivisor = headDivisor;
+        refusals = new Refusals(loops.size());
         int each = Math.ceilDiv(maxConnections, loops.size());
         uploaders = loops.stream()
                 .map(loop -> new Uploader(new FlowTurns(loop, pacer), this, each))
@@ -42,6 +45,11 @@ public final class Uploaders {
     /** Keeps telling {@code bytesPerS}, on this loop, the most that the machine and its line can send, which may be no limit. */
     public void watch(Loop loop, LongConsumer bytesPerS) {
         loop.execute(() -> read(loop, new Capacity(), bytesPerS));
+    }
+
+    /** The same for the line alone. */
+    public long lineBytesPerS() {
+        return lineBytesPerS;
     }
 
     /** Tickets that have come, taken or not. A connection that is closed unread counts as one. */
@@ -64,14 +72,20 @@ public final class Uploaders {
         return lost.sum();
     }
 
+    boolean isSwamped() {
+        return refusals.areSpent(Loop.nowUs());
+    }
+
     /** Only from the listener's thread. */
     void accept(Channel channel) {
         next = (next + 1) % uploaders.size();
         Uploader uploader = uploaders.get(next);
         if (turnsAway(uploader.arrivalsLateUs(), 0)) {
             // Its request could not even be read in time.
+            long beganUs = Loop.nowUs();
             tickets.increment();
             channel.unsafe().closeForcibly();
+            var _ = refusals.spend(Loop.nowUs() - beganUs, Loop.nowUs());
         } else {
             uploader.handOver(channel);
         }
@@ -105,7 +119,8 @@ public final class Uploaders {
         long usualUs = Math.max(lateUs[lateUs.length / 2], sharedLateUs());
         long nowUs = Loop.nowUs();
         long ofMachine = capacity.onReading(nowUs, pacer.writtenBytes(), usualUs, pacer.bytesPerS());
-        bytesPerS.accept(Math.min(ofMachine, line.onReading(nowUs)));
+        lineBytesPerS = line.onReading(nowUs);
+        bytesPerS.accept(Math.min(ofMachine, lineBytesPerS));
         loop.after(Capacity.EVERY_US, () -> read(loop, capacity, bytesPerS));
     }
 }

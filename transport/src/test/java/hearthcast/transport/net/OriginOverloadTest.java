@@ -1,5 +1,9 @@
 package hearthcast.transport.net;
 
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import java.net.SocketException;
+import java.net.Socket;
+import java.io.IOException;
 import static hearthcast.transport.media.TestSegments.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +112,46 @@ class OriginOverloadTest {
             }
             assertThat(early.stream().map(OriginRig.Fetch::end)).containsOnly(End.COMPLETE);
         }
+    }
+
+    @Test
+    void aRefusalEndsItsConnectionOnceRefusalsHaveHadTheirShareOfTheTime() throws IOException {
+        try (OriginRig rig = new OriginRig(true, 1, 1_000, CAP, _ -> work(20 * TRANSFER_NS));
+                Socket home = rig.connect()) {
+            rig.admits = false;
+            home.getOutputStream().write(OriginRig.request(KEY));
+            assertThat(home.getInputStream().readNBytes(2)).containsExactly(0, 0);
+            assertThatExceptionOfType(SocketException.class).isThrownBy(home.getInputStream()::read);
+        }
+    }
+
+    @Test
+    void aSwampedOriginLeavesNewConnectionsToTheKernelAndTakesThemAgainAfterwards() {
+        try (OriginRig rig = new OriginRig(true, 1, 1_000, CAP, _ -> {})) {
+            rig.segments.put(KEY, segment(KEY, SEGMENT_BYTES));
+            long untilUs = Loop.nowUs() + 3_000_000;
+            var _ = rig.uploaders.refusals.spend(1_000_000, untilUs);
+            assertThat(rig.fetch(KEY, 0, 32).end()).isEqualTo(End.COMPLETE);
+
+            OriginRig.Fetch newcomer = rig.fetch(new OriginDialer(rig.loop), KEY, 0, 32);
+            assertThat(rig.fetch(KEY, 0, 32).end()).as("on the kept connection").isEqualTo(End.COMPLETE);
+            assertThat(newcomer.end()).isEqualTo(End.COMPLETE);
+            assertThat(Loop.nowUs()).isGreaterThan(untilUs);
+        }
+    }
+
+    @Test
+    void refusalsMayComeInABurstAndThenTakeATwentyFifthOfEachLoop() {
+        Refusals refusals = new Refusals(2);
+        assertThat(refusals.spend(150_000, 0)).isTrue();
+        int allowed = 0;
+        for (long nowUs = 0; nowUs < 10_000_000; nowUs += 100) {
+            if (!refusals.areSpent(nowUs)) {
+                var _ = refusals.spend(100, nowUs);
+                allowed++;
+            }
+        }
+        assertThat(allowed).isBetween(8_000, 8_200);
     }
 
     /** Its hundred requests must be out in 0.8 s, of which it pauses for 0.5, and busy neighbours slow even a core of its own. */
