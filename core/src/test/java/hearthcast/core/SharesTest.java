@@ -1,11 +1,11 @@
 package hearthcast.core;
 
-import hearthcast.protocol.message.CapacityDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.protocol.message.CapacityDecoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +38,10 @@ class SharesTest {
 
     private long toldBidsPerS() {
         stage.runMs(1_000);
-        return stage.sent(CapacityDecoder.TEMPLATE_ID).getLast().read(new CapacityDecoder()).bidsPerS();
+        return stage.sent(CapacityDecoder.TEMPLATE_ID)
+                .getLast()
+                .read(new CapacityDecoder())
+                .bidsPerS();
     }
 
     private long lentBytesPerS() {

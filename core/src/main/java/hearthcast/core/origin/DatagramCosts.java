@@ -51,7 +51,8 @@ public final class DatagramCosts {
     /** How many bids it can afford to turn away. Shards give turns for no more. */
     int bidsPerS(long ableBytesPerS) {
         double share = (double) limiter.wholeBytesPerS() * divisor;
-        double ample = Math.max(AMPLE_BIDS_PER_S, Math.min(share, (double) ableBytesPerS * divisor) / AMPLE_SHARE_BYTES_PER_BID);
+        double ample = Math.max(
+                AMPLE_BIDS_PER_S, Math.min(share, (double) ableBytesPerS * divisor) / AMPLE_SHARE_BYTES_PER_BID);
         return (int) Math.clamp(share / SHARE_BYTES_PER_BID, LEAST_BIDS_PER_S, ample);
     }
 

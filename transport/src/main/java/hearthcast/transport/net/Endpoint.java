@@ -1,9 +1,5 @@
 package hearthcast.transport.net;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import io.netty.channel.unix.UnixChannel;
-import io.netty.channel.unix.Socket;
 import hearthcast.BadInput;
 import hearthcast.protocol.Address;
 import io.netty.channel.ChannelFuture;
@@ -12,6 +8,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** An origin's UDP socket and TCP listener, on one address and port. */

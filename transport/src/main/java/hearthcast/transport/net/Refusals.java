@@ -27,7 +27,9 @@ final class Refusals {
     /** Returns whether any is left. */
     boolean spend(long tookUs, long nowUs) {
         long costUs = (long) ((double) tookUs / share);
-        return earnedAtUs.updateAndGet(atUs -> Math.min(Math.max(atUs, nowUs - SAVED_US) + costUs, nowUs + MOST_OWED_US)) <= nowUs;
+        return earnedAtUs.updateAndGet(
+                        atUs -> Math.min(Math.max(atUs, nowUs - SAVED_US) + costUs, nowUs + MOST_OWED_US))
+                <= nowUs;
     }
 
     boolean areSpent(long nowUs) {

@@ -1,14 +1,14 @@
 package hearthcast.transport.net;
 
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import java.net.SocketException;
-import java.net.Socket;
-import java.io.IOException;
 import static hearthcast.transport.media.TestSegments.segment;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import hearthcast.protocol.transfer.Transfer.End;
 import hearthcast.transport.media.Backlog;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

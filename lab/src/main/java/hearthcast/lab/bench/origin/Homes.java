@@ -1,6 +1,5 @@
 package hearthcast.lab.bench.origin;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import hearthcast.lab.rig.DelayLine;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Mac;
@@ -11,6 +10,7 @@ import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.OriginDialer;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** Homes that take turns to fetch from an origin, each by the product's own dialer, and never wait for an answer. */

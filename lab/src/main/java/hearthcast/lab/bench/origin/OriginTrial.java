@@ -25,7 +25,6 @@ final class OriginTrial {
     /** Of those that are lost, the ones that the generator could not send. */
     final LongAdder unsent = new LongAdder();
 
-
     private final IntUnaryOperator files;
     private final long startUs = Loop.nowUs() + NOTICE_US;
     private final LongAdder ended = new LongAdder();
