@@ -26,7 +26,63 @@ Before the fourth round, on 0.8.0, whose homes [send less when unanswered](unans
 11. Does the whole region, on as many machines as the second round had, keep its marks and promises now that late boxes are kept apart and packets are bundled? Or do lateness and overload still spread?
 12. Who is downgraded on sound machines, and when? The logbook now tells live viewers from the rest, and has the homes' counters.
 
-A 32nd on eleven machines first tries the scripts.
+## The fourth round: the whole region
+
+`region-whole.toml`, with the second round's storms, faults, shrink and 8 ms between three groups of machines. Every request was checked, and the leases and receipts of one box in 256, or 32 in the eighth. Sockets were allowed 32 MB of buffer.
+Each column is one run. The eighth ran d2a98ef7, whose homes [held asks back by mistake](bugs/moving_clock_holds_asks_back.md), and the whole 207bb5e0, which mends that. Neither has the changes that these tables led to.
+The pool could not start 256 machines, so the whole has 200 for homes, and three schedulers share a machine with control.
+
+| | An eighth | The whole | The whole, second round |
+|---|--:|--:|--:|
+| Machines for homes + servers | 31 + 12 | 200 + 24 | 229 + 27 |
+| Refused / downgraded per 100,000, after 30 s. The marks are 5 / 1,200. | 0.31 / 1,051 | 4.83 / **1,735** | **4,001** / **24,143** |
+| ... on starved machines, which were idle for under a fifth of the time | None | Ten: 89.5 / 11,395 | |
+| ... on the rest | | 0.38 / **1,226** | |
+| The five promises | Kept | Kept | Kept |
+| Refused in the first 10 s, % | 0.03 | 0.6 | 1.3 |
+| Homes' machines busy after 30 s, %: all, and the busiest. The mark is 60. | 37; 49 | 54; **77** | **60**; **87** |
+| Stolen, % | 7 | 7 | 1 |
+| Packets a second from each, in thousands | 6 | 17 | 47 |
+| Echoes between homes' machines, ms: typical, slowest 1% and 0.1% | 8; 21; 37 | 11; 109; 234 | |
+
+| From `tools/drill-table` | An eighth | The whole |
+|---|--:|--:|
+| **Half, 90% and the last of the machines had finished after, s** | | |
+| Boxes join | 13, 13, 13 | 13, 13, 13 |
+| Mass start | 8, 15, 18 | 15, 21, never |
+| Boxes are switched off; the live crowd joins; servers fail and return | 0, 0, 0 | 0, 0, never |
+| Half the boxes leave | 11, 13, 20 | 13, 14, never |
+| They come back | 0, 0, 0 | 0, 0, never |
+| Receipts drain | 84, 91, 95 | 95, 98, 102 |
+| **The typical request and the slowest 1%, ms** | | |
+| A start or a seek | 385; 2,425 | 434; 2,359 |
+| A later request, until it is in hand or refused | 1; 3 | 1; 10 |
+| An ask, until a shard's answer | 21; 225 | 24; 401 |
+| A played fetch, mostly ahead: until its first bid | 0; 8,389 | 0; 8,126 |
+| ... then until its first byte | 32; 8,651 | 59; 8,913 |
+| ... then until its last | 1,704; 10,748 | 1,704; 11,272 |
+| **The cores of homes' machines; of servers', % while viewers watched** | | |
+| Our processes, with their system calls | 30; 4 | 38; 5 |
+| Stolen; waiting for disk | 7, 0; 3, 0.1 | 7, 0; 6, 0.1 |
+| Idle, until the next packet or timer | 53; 89 | 36; 77 |
+| The rest, mostly the tunnel | 10; 5 | 19; 12 |
+
+The job runs in real time, so its limit is [the first round's](#the-first-round): 266 s, and about 0.8 ms of a core for a request. The whole took 364 s to its last receipt, and 3.8 ms.
+
+**Lateness and overload no longer spread.** The 190 machines with time to spare refused as little as an eighth does, and their films were downgraded as seldom. No change has a figure of its own here: the run differs from the second round's by [late boxes](late-boxes.md), bundling, and all of 0.8.0's fixes.
+
+**Why the last were last: slower machines.** All had the same work. One to nine of them never settled in a phase. After the start those had 37 to 54% of their time stolen, on average, and timers 15 to 22 ms late. The ten starved machines had 93% of the refusals, and add 510 to the downgrades.
+129 machines' timers were over 30 ms late at the 99th percentile, the start included, which the harness calls saturated.
+
+**On sound machines the downgrades are the live crowd's.** Of their 1,226, joiners are 746, at two low segments each. Live viewers after that are 357, nearly all in the 20 s after half the boxes leave, and films 124. So the number turns on two rules of the viewer, and not on the servers, which were three quarters idle.
+
+**Seen, and not traced.** A request in the settled crowd meets 3 to 8 `busy` replies, and takes 76 packets in all. When the boxes come back, relays leave their parents three times as often for 30 s, and knocks at origins double.
+
+**What it cost.** The whole took 423 core-hours, and the eighth 40. Three mistakes are worth knowing.
+
+- A 32nd, meant to try the scripts, never began (12 core-hours). With 20,000 titles its caches are scarce, and dealing them took each host four minutes.
+- Asking for 256 machines failed, and was charged 99.
+- Sending a changed file to 224 machines took 45 s, so `--start-at` had passed and every host refused to begin, as in the third round (about 78 of the 423). A host took a late start for a restart. It now asks the first host whether the drill has begun, so the time no longer matters.
 
 ## The third round: 45% of the region
 

@@ -141,7 +141,6 @@ class DrillTest {
                 "--hosts 127.0.0.1,127.0.0.2 | go together",
                 "--hosts 127.0.0.1,127.0.0.2 --host-index 2 --start-at 1 | --host-index must be",
                 "--hosts 127.0.0.1,127.0.0.1 --host-index 0 --start-at 1 | twice",
-                "--hosts 127.0.0.1,127.0.0.2 --host-index 1 --start-at 1 | --start-at must leave",
                 "--hosts 127.0.0.1,127.0.0.2 --host-index 1 --start-at 1e13 | seconds since 1970",
                 "--server-hosts 2 | --server-hosts must be"
             })

@@ -23,7 +23,7 @@ final class HostOptions {
     @Nullable
     Integer hostIndex;
 
-    @Option(names = "--start-at", paramLabel = "EPOCH_S", description = "When the load starts: 90 s or more ahead.")
+    @Option(names = "--start-at", paramLabel = "EPOCH_S", description = "When the load starts. A benchmark needs 90 s.")
     @Nullable
     Double startAt;
 

@@ -72,10 +72,6 @@ public final class Drill {
         }
         plan = new Sizing(scenario).plan(request, HostCapacity.local());
         world = new World(scenario, plan.shrink(), plan.ledgerGroups());
-        if (isLate() && (plan.fleets() > 0 || plan.hostIndex() == 0)) {
-            throw new BadInput("--start-at must leave " + Rig.LEAD_US / 1_000_000
-                    + " s for the boxes to start, and time for the servers before that: try 90 s from now");
-        }
     }
 
     public Plan plan() {
@@ -86,14 +82,14 @@ public final class Drill {
     public Outcome run() throws InterruptedException {
         long identity = Objects.hash(scenario.toString(), plan.hosts(), plan.shrink(), request.startAtEpochS());
         try (Rendezvous rendezvous = new Rendezvous(plan, identity, System.nanoTime() + untilStartUs() * 1_000)) {
-            boolean rejoining = isLate();
+            boolean rejoining = !request.hosts().isEmpty() && rendezvous.settle(STARTUP_PATIENCE);
+            if (rejoining && plan.fleets() > 0) {
+                throw new BadInput("the drill has begun, and only a host without homes can rejoin it");
+            }
             ClusterDir cluster = rejoining
                     ? Workspace.rejoin(dir, request.scenario(), world, plan)
                     : Workspace.create(dir, request.scenario(), world, plan);
             Board board = new Board(dir, cluster.spec());
-            if (!request.hosts().isEmpty()) {
-                rendezvous.settle(STARTUP_PATIENCE);
-            }
             if (rejoining) {
                 // Its servers may be at work at once, so they need the time first.
                 rendezvous.reach(Stage.READY);
@@ -293,10 +289,6 @@ public final class Drill {
             }
         }
         tasks.clear();
-    }
-
-    private boolean isLate() {
-        return !request.hosts().isEmpty() && untilStartUs() < Rig.LEAD_US;
     }
 
     private long untilStartUs() {

@@ -75,8 +75,12 @@ final class Rendezvous implements AutoCloseable {
         }
     }
 
-    /** Fixes this host's reading of the first host's clock, once that has answered often enough. */
-    synchronized void settle(Duration patience) throws InterruptedException {
+    /**
+     * Fixes this host's reading of the first host's clock, once that has answered often enough.
+     *
+     * @return whether the drill has begun already, as it has for a host that was restarted
+     */
+    synchronized boolean settle(Duration patience) throws InterruptedException {
         long giveUpNs = System.nanoTime() + patience.toNanos();
         while (!isFirst() && samples < SAMPLES_TO_SETTLE) {
             if (System.nanoTime() - giveUpNs > 0) {
@@ -87,6 +91,7 @@ final class Rendezvous implements AutoCloseable {
         }
         settled = true;
         errorNs = isFirst() ? 0 : bestRoundTripNs / 2;
+        return allReached(Stage.READY);
     }
 
     /** Time 0 on this host's monotonic clock. It is final once all hosts have reached {@link Stage#READY}. */

@@ -98,6 +98,24 @@ class HostsTest {
     }
 
     @Test
+    void aHostRejoinsOnlyADrillThatHasBegunHoweverLateItStarts() throws InterruptedException {
+        int port = FreePorts.take(1).getFirst();
+        long longAgoNs = System.nanoTime() - Duration.ofHours(1).toNanos();
+        try (Rendezvous first = new Rendezvous(plan(3, 0, port, HostCapacity.NOMINAL), 1, longAgoNs);
+                Rendezvous second = new Rendezvous(plan(3, 1, port, HostCapacity.NOMINAL), 1, longAgoNs)) {
+            first.reach(Stage.READY);
+            second.reach(Stage.READY);
+            try (Rendezvous late = new Rendezvous(plan(3, 2, port, HostCapacity.NOMINAL), 1, longAgoNs)) {
+                assertThat(late.settle(Duration.ofSeconds(30))).isFalse();
+            }
+            try (Rendezvous ready = new Rendezvous(plan(3, 2, port, HostCapacity.NOMINAL), 1, longAgoNs)) {
+                ready.reach(Stage.READY);
+                assertThat(ready.settle(Duration.ofSeconds(30))).isTrue();
+            }
+        }
+    }
+
+    @Test
     void aHostThatWasGivenAnotherDrillIsNotAnswered() {
         int port = FreePorts.take(1).getFirst();
         try (Rendezvous _ = new Rendezvous(plan(2, 0, port, HostCapacity.NOMINAL), 1, 0);
