@@ -143,8 +143,16 @@ public final class Shelf {
     /** The mask of the cells that have neither the lowest nor the top rung of any ladder. */
     public static int middles(int shelf, Catalog catalog) {
         int[] others = {LOWEST_TIERS};
-        forEachTrack(shelf, -1, catalog, (cell, title, track, _) -> others[0] |= title.top(track) == track ? cell : 0);
+        forEachTrack(shelf, -1, catalog, (cell, title, track, _) -> others[0] |= isTop(title, track) ? cell : 0);
         return cells(shelf, catalog) & ~others[0];
+    }
+
+    private static boolean isTop(Title title, int track) {
+        boolean isTop = true;
+        for (int other = 0; other < title.tracks().size(); other++) {
+            isTop &= title.tracks().get(other).lower() != track;
+        }
+        return isTop;
     }
 
     /** For how long the longest track of these cells plays. */

@@ -6,6 +6,7 @@ import hearthcast.core.isp.Locality;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.wire.Sizes;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -127,20 +128,42 @@ final class Roster {
         return table;
     }
 
-    /** Places all boxes anew if the table, the suspensions or the revocations have changed, so that they hold from the next ask on. */
+    /** Places the boxes anew that a change of the table, the suspensions or the revocations touches, so that it holds from the next ask on. */
     void follow(IspTable latest, Set<Long> nowSuspended, Keyring keys, long nowUs) {
-        boolean isSame = latest.equals(table) && nowSuspended.equals(suspended) && keys.revokesTheSameAs(keyring);
+        if (latest.equals(table) && nowSuspended.equals(suspended) && keys.equals(keyring)) {
+            // The next comparison is then of an object with itself.
+            suspended = nowSuspended;
+            return;
+        }
+        BitSet touched = barred();
         suspended = nowSuspended;
         keyring = keys;
-        if (!isSame) {
-            table = latest;
-            for (int index = 0; index < size; index++) {
-                Member box = byIndex[index];
-                if (box != null) {
-                    place(box);
-                    rescore(box, nowUs);
-                }
-            }
+        touched.xor(barred());
+        touched.set(0, latest.equals(table) ? 0 : size);
+        table = latest;
+        touched.stream().mapToObj(this::at).filter(Objects::nonNull).forEach(box -> {
+            place(box);
+            rescore(box, nowUs);
+        });
+    }
+
+    /** The indexes of the boxes that are revoked. */
+    BitSet revoked(Keyring keys) {
+        BitSet indexes = new BitSet();
+        keys.forEachRevoked(id -> note(id, indexes));
+        return indexes;
+    }
+
+    private BitSet barred() {
+        BitSet indexes = revoked(keyring);
+        suspended.forEach(id -> note(id, indexes));
+        return indexes;
+    }
+
+    private void note(long id, BitSet indexes) {
+        int index = indexOf(id);
+        if (index >= 0) {
+            indexes.set(index);
         }
     }
 

@@ -7,13 +7,11 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.message.Router;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,9 +97,15 @@ final class ShelfPlan {
         private final int shard;
         private final List<Title> titles;
         private final Cutting cutting;
-        private final List<Entry> entries = new ArrayList<>();
+
+        /** Titles come in order of id, so each cut's shelves rise, and need no sorting. */
+        private final List<List<Entry>> byCut =
+                Stream.<List<Entry>>generate(ArrayList::new).limit(Shelf.CUTS).toList();
+
         private final NavigableSet<Integer> titleKbps = new TreeSet<>();
         private double catalogBytes;
+        private double keptBytes;
+        private double keptDemand;
         private final DoubleSummaryStatistics popularity = new DoubleSummaryStatistics();
         private int next;
 
@@ -136,6 +140,12 @@ final class ShelfPlan {
             return next == titles.size();
         }
 
+        private void add(Entry entry) {
+            byCut.get(Shelf.cut(entry.shelf)).add(entry);
+            keptBytes += (double) entry.bytes;
+            keptDemand += entry.demand;
+        }
+
         private void addShelves(int first, double demand, double allBytes) {
             for (int shelf = first; shelf < first + Shelf.STRIPES; shelf++) {
                 int mask = region.keeps(shelf, shard) ? Shelf.cells(shelf, catalog) : 0;
@@ -148,7 +158,7 @@ final class ShelfPlan {
                             catalog,
                             region,
                             shard,
-                            (id, cells, share) -> entries.add(new Entry(
+                            (id, cells, share) -> add(new Entry(
                                     id,
                                     cells,
                                     cells & Shelf.middles(id, catalog),
@@ -173,24 +183,30 @@ final class ShelfPlan {
         cutting = draft.cutting;
         catalogBytes = draft.catalogBytes;
         titleKbps = draft.titleKbps;
-        List<Entry> entries = draft.entries;
-        entries.sort(Comparator.comparingInt(Entry::shelf));
-        shelves = entries.stream().mapToInt(Entry::shelf).toArray();
-        cells = entries.stream().mapToInt(Entry::cells).toArray();
-        bytes = entries.stream().mapToLong(Entry::bytes).toArray();
-        allBytes = (double) Arrays.stream(bytes).sum();
-        middles = entries.stream().mapToInt(Entry::middles).toArray();
-        details = new Cells[shelves.length];
-        double[] demands = entries.stream().mapToDouble(Entry::demand).toArray();
-        double meanDemand = Arrays.stream(demands).average().orElse(0);
-        meanPopularity = draft.popularity.getAverage();
+        List<Entry> entries = new ArrayList<>();
+        draft.byCut.forEach(entries::addAll);
+        shelves = new int[entries.size()];
+        cells = new int[shelves.length];
+        bytes = new long[shelves.length];
+        middles = new int[shelves.length];
         weights = new double[shelves.length];
-        Arrays.setAll(weights, at -> 1 - BY_DEMAND + BY_DEMAND * (meanDemand > 0 ? demands[at] / meanDemand : 1));
-        Arrays.setAll(weights, at -> weights[at] * entries.get(at).share);
-        double weighted = IntStream.range(0, shelves.length)
-                .mapToDouble(at -> weights[at] * (double) bytes[at])
-                .sum();
-        Arrays.setAll(weights, at -> weights[at] / weighted);
+        details = new Cells[shelves.length];
+        allBytes = draft.keptBytes;
+        meanPopularity = draft.popularity.getAverage();
+        double meanDemand = draft.keptDemand / Math.max(1, shelves.length);
+        double weighted = 0;
+        for (int at = 0; at < shelves.length; at++) {
+            Entry entry = entries.get(at);
+            shelves[at] = entry.shelf;
+            cells[at] = entry.cells;
+            bytes[at] = entry.bytes;
+            middles[at] = entry.middles;
+            weights[at] = (1 - BY_DEMAND + BY_DEMAND * (meanDemand > 0 ? entry.demand / meanDemand : 1)) * entry.share;
+            weighted += weights[at] * (double) entry.bytes;
+        }
+        for (int at = 0; at < shelves.length; at++) {
+            weights[at] /= weighted;
+        }
     }
 
     /** How many times caches of this size in all hold its shelves. */

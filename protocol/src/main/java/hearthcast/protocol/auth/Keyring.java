@@ -2,6 +2,7 @@ package hearthcast.protocol.auth;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,8 @@ public final class Keyring {
         return revoked.contains(home);
     }
 
-    public boolean revokesTheSameAs(Keyring other) {
-        return revoked.equals(other.revoked);
+    public void forEachRevoked(LongConsumer action) {
+        revoked.forEachLong(action);
     }
 
     /** The home's credentials in the current epoch. */
