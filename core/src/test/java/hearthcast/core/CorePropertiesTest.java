@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -28,6 +29,19 @@ class CorePropertiesTest {
         reference.update(message, 0, message.length);
         assertThat(new Mac().use(new Key(k0, k1)).of(new UnsafeBuffer(message), message.length))
                 .isEqualTo(reference.doFinal());
+    }
+
+    @Property(seed = "3", tries = 50)
+    void aKeysHalvesAreTheMacsOfItsWordsUnderTwoTags(@ForAll long k0, @ForAll long k1, @ForAll long seal) {
+        Mac mac = new Mac().use(new Key(k0, k1));
+        LongUnaryOperator half = tag -> mac.of(
+                new UnsafeBuffer(ByteBuffer.allocate(16)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .putLong(tag)
+                        .putLong(seal)
+                        .array()),
+                16);
+        assertThat(mac.secret(seal)).isEqualTo(new Key(half.applyAsLong(-9), half.applyAsLong(-10)));
     }
 
     @Property(seed = "2", tries = 50)

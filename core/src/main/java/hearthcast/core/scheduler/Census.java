@@ -13,9 +13,10 @@ final class Census {
     /** A very large shard counts more slowly, so that no tick holds up its asks. */
     private static final int MOST_PER_TICK = 4_096;
 
-    /** Reading a box's record is dear, so it hurries only while this share of the boxes has come, gone or is filling. */
+    /** Reading a box's record is dear, so it hurries only while this share of the boxes has come, gone or is filling, or the second of the slots has become busy or idle. */
     private static final double UNSTEADY_SHARE = 0.002;
 
+    private static final double UNSTEADY_LOAD = 0.005;
     private static final int LEAST_PER_TICK = 256;
 
     private static final int LOAD_BEATS = 20;
@@ -142,7 +143,8 @@ final class Census {
     void onTick(long atUs) {
         nowUs = atUs;
         oldAskShare = nowUs - oldAskUs < OLD_ASK_US ? oldAskShare : 0;
-        boolean isSteady = Math.abs(roster.usable() - latest.boxes) + latest.filling < UNSTEADY_SHARE * latest.boxes;
+        boolean isSteady = Math.abs(roster.usable() - latest.boxes) + latest.filling < UNSTEADY_SHARE * latest.boxes
+                && Math.abs(roster.busySlots() - latest.busySlots) < UNSTEADY_LOAD * latest.slots;
         int left = Math.clamp(isSteady ? 0 : roster.size() / TICKS, LEAST_PER_TICK, MOST_PER_TICK);
         for (; left > 0 && cursor < roster.size(); left--) {
             Member box = roster.at(cursor++);

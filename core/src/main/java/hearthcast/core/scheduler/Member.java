@@ -41,6 +41,7 @@ final class Member {
 
     // Roster
     boolean wasUsable;
+    float wereBusySlots;
 
     // Isp
     /** Null if it may not lend. */

@@ -74,6 +74,7 @@ final class Roster {
     private int ispNumbers;
     private int size;
     private int usable;
+    private double busySlots;
 
     /** The mean time that a viewer's line takes for a byte. */
     private float slowness = 1 / 12.5e6f;
@@ -277,6 +278,11 @@ final class Roster {
         return usable;
     }
 
+    /** And how many of their slots were in use. */
+    double busySlots() {
+        return busySlots;
+    }
+
     /** Null if the shard is full. */
     @Nullable
     Member add(long id) {
@@ -298,8 +304,7 @@ final class Roster {
     }
 
     void remove(Member box) {
-        usable -= box.wasUsable ? 1 : 0;
-        box.wasUsable = false;
+        tally(box, false);
         leaveIsp(box);
         places.put(box.id, 0);
         byIndex[box.index] = null;
@@ -364,8 +369,7 @@ final class Roster {
      */
     void rescore(Member box, long nowUs) {
         boolean isUsable = isUsable(box, nowUs);
-        usable += (isUsable ? 1 : 0) - (box.wasUsable ? 1 : 0);
-        box.wasUsable = isUsable;
+        tally(box, isUsable);
         float score = 0;
         if (isUsable
                 && box.grants < Math.clamp((long) box.bytesPerS / BYTES_PER_S_PER_GRANT, LEAST_GRANTS, MOST_GRANTS)) {
@@ -376,6 +380,14 @@ final class Roster {
         marks[2 * box.index] = Float.floatToRawIntBits(score) & ~NO_SCORE
                 | box.candidates.kind() << Byte.SIZE
                 | marks[2 * box.index] & GENERATION_MASK;
+    }
+
+    private void tally(Member box, boolean isUsable) {
+        float busy = isUsable ? box.slots * box.load : 0;
+        usable += (isUsable ? 1 : 0) - (box.wasUsable ? 1 : 0);
+        busySlots += (double) busy - box.wereBusySlots;
+        box.wasUsable = isUsable;
+        box.wereBusySlots = busy;
     }
 
     /** The first index in this range that is due, or {@code end}. */

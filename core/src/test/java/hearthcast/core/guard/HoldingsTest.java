@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,33 @@ class HoldingsTest implements Holdings.Issuer {
         assertThat(withdrawn).isEmpty();
         grant(7, 2_000);
         assertThat(withdrawn).containsExactly(1_997);
+    }
+
+    @Test
+    void answersOfSeveralGrantsLoseWhatSingleOnesWouldOverPagesThatAreUsedAgain() {
+        Random random = new Random(1);
+        LinkedHashMap<Integer, Long> overUs = new LinkedHashMap<>();
+        for (int box = 1; box < 30_000; ) {
+            nowUs += random.nextLong(Sizes.GRANT_LIFE_US * 2L / 3);
+            holdings.onTick(nowUs);
+            overUs.values().removeIf(untilUs -> untilUs <= nowUs);
+            overUs.keySet().stream().filter(_ -> random.nextInt(4) == 0).forEach(givenUp::add);
+            List<Integer> expected = new ArrayList<>();
+            for (int left = 1 + random.nextInt(MOST); left > 0; left--, box++) {
+                holdings.add(box, 0, -box, nowUs);
+                overUs.put(box, nowUs + Sizes.GRANT_START_US + Sizes.GRANT_LIFE_US);
+                if (overUs.size() > MOST) {
+                    expected.add(overUs.keySet().stream()
+                            .filter(givenUp::contains)
+                            .findFirst()
+                            .orElse(overUs.firstEntry().getKey()));
+                    overUs.remove(expected.getLast());
+                }
+            }
+            withdrawn.clear();
+            holdings.end(7, MOST, nowUs);
+            assertThat(withdrawn).isEqualTo(expected);
+        }
     }
 
     @Override
