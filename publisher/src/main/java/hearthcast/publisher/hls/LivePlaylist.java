@@ -891,6 +891,9 @@ final class LivePlaylist {
         Taken known = track.run().get(number);
         Reference then = known == null ? null : known.segment.reference();
         Reference now = listed.get((int) (number - first)).reference();
+        if (known != null && known.placed != null && !known.segment.optional() && listed.get((int) (number - first)).optional()) {
+            return false; // A gap has its number.
+        }
         if (known == null || then == null || now == null) {
             return known != null;
         }
