@@ -7,6 +7,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,7 @@ final class LowLatency {
             opened.requireAllNames();
             return new Found.Nothing("the channel has not come so far");
         }
-        return new Found.Parts(title, opened, titles.pages(), name, false);
+        return new Found.Parts(title, opened, titles.pages(), name, null);
     }
 
     /**
@@ -105,7 +106,7 @@ final class LowLatency {
                     && takesChunks(request)
                     && !vigil.isSuperseded()) {
                 PartName first = new PartName(before.track(), isAuto, before.sequence() + 1, 0);
-                return new Found.Parts(title, opened, titles.pages(), first, true);
+                return new Found.Parts(title, opened, titles.pages(), first, () -> inLaterEdition(title, target));
             }
             brink = vigil.hold(patience, Patience.LONGEST_SILENCE, next -> !next.awaits(file), _ -> false)
                     .brink(file);
@@ -120,6 +121,19 @@ final class LowLatency {
             throw Patience.exhausted();
         }
         return atBrink(title, target, request);
+    }
+
+    private Found.@Nullable File inLaterEdition(Title earlier, Target target) throws Unavailable, InterruptedException {
+        Title title = titles.laterEditionFor(earlier, target);
+        if (title == null) {
+            return null;
+        }
+        OpenTitle opened = titles.open(title);
+        Patience patience = new Patience();
+        Contents contents =
+                opened.vigil().hold(patience, Patience.LONGEST_SILENCE, next -> !next.awaits(target.file()), _ -> true);
+        List<Piece> pieces = contents.index().files().get(target.file());
+        return pieces == null ? inLaterEdition(title, target) : new Found.File(opened.playback(), "", pieces, true);
     }
 
     /** A player that has paused may be the first to ask for a long time. */

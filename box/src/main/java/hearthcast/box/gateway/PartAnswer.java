@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -162,7 +163,15 @@ final class PartAnswer {
         Contents contents = vigil.hold(patience, Patience.LONGEST_SILENCE, next -> !next.awaits(file), _ -> true);
         Lookup lookup = finder.lookup(patience);
         List<Piece> pieces = lookup.file(file);
-        if (pieces == null && !reply.isStarted() && isAbandoned(contents)) {
+        OpenTitles.Found.File inherited =
+                pieces == null && reply.isStarted() && rung == name.track() && vigil.isSuperseded()
+                        ? Objects.requireNonNull(found.heir()).find()
+                        : null;
+        if (inherited != null) {
+            sendRest(finder.whole(inherited.playback(), inherited.pieces(), rung, new Patience()), sent, finder, room);
+            reply.finish();
+            return;
+        } else if (pieces == null && !reply.isStarted() && isAbandoned(contents)) {
             reply.noContent();
             return;
         } else if (pieces == null) {
@@ -171,14 +180,22 @@ final class PartAnswer {
         boolean isOwn = pieces.size() == 1 && pieces.getFirst().key(title.id()) == finder.key(name.track());
         if (!isOwn || !areWhole(keys, rung)) {
             Piece lower = isOwn && rung != name.track() ? lookup.piece(finder.key(rung)) : null;
-            Media whole = finder.whole(lower == null ? pieces : List.of(lower), rung, patience);
-            if (!beginsWith(whole.bytes(), sentBytes, sent)) {
-                throw new Unavailable("the segment did not go on as it began", 0);
-            }
-            byte[] rest = Arrays.copyOfRange(whole.bytes(), sentBytes, whole.bytes().length);
-            sendChunk(new Media(whole.key(), rung, rest, whole.from(), false, true), finder, room);
+            sendRest(
+                    finder.whole(opened.playback(), lower == null ? pieces : List.of(lower), rung, patience),
+                    sent,
+                    finder,
+                    room);
         }
         reply.finish();
+    }
+
+    private void sendRest(Media whole, CRC32C sent, PartFinder finder, Memory.Share room)
+            throws IOException, InterruptedException, Unavailable {
+        if (!beginsWith(whole.bytes(), sentBytes, sent)) {
+            throw new Unavailable("the segment did not go on as it began", 0);
+        }
+        byte[] rest = Arrays.copyOfRange(whole.bytes(), sentBytes, whole.bytes().length);
+        sendChunk(new Media(whole.key(), whole.rung(), rest, whole.from(), false, true), finder, room);
     }
 
     /** Whether the publisher has found these very parts to be the segment. */

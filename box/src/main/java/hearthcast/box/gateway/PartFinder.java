@@ -159,7 +159,9 @@ final class PartFinder {
         Lookup lookup = lookup(patience);
         Media whole = null;
         for (List<Piece> file : lookup.filesOf(key(rung), record)) {
-            whole = whole != null && record.begins(whole.bytes) ? whole : whole(file, rung, patience);
+            whole = whole != null && record.begins(whole.bytes)
+                    ? whole
+                    : whole(opened.playback(), file, rung, patience);
         }
         int from = record.offset(name.place());
         if (whole == null || !record.begins(whole.bytes) || from == whole.bytes.length) {
@@ -177,15 +179,17 @@ final class PartFinder {
         return new Media(whole.key, rung, bytes, whole.from, from == 0 || part.isIndependent(), false);
     }
 
-    Media whole(List<Piece> file, int rung, Patience patience) throws Unavailable, InterruptedException {
+    /** @param playback of the edition that lists the file */
+    Media whole(Playback playback, List<Piece> file, int rung, Patience patience)
+            throws Unavailable, InterruptedException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         Fetched.From from = Fetched.From.CACHE;
         for (Piece piece : file) {
-            Fetched fetched = opened.playback().fetchWhole(piece, patience, room);
+            Fetched fetched = playback.fetchWhole(piece, patience, room);
             bytes.writeBytes(fetched.content());
             from = FileSender.mix(from, fetched.from());
         }
-        return new Media(file.getFirst().key(title.id()), rung, bytes.toByteArray(), from, true, true);
+        return new Media(playback.key(file.getFirst()), rung, bytes.toByteArray(), from, true, true);
     }
 
     private void awaitListing(Patience patience) throws Unavailable, InterruptedException {

@@ -306,7 +306,9 @@ public final class LiveOrder {
                         ? 0
                         : range.contains("@") ? PlaylistLine.wholeNumber(range.substring(range.indexOf('@') + 1)) : end;
                 end = range == null ? Long.MAX_VALUE : from + PlaylistLine.wholeNumber(range);
-                entries.add(new Entry(piecesOf(path, line.text().strip(), from, end), isGap));
+                // A later run may have a file under a gap's name.
+                entries.add(
+                        new Entry(isGap ? List.of() : piecesOf(path, line.text().strip(), from, end), isGap));
                 range = null;
                 isGap = false;
             }

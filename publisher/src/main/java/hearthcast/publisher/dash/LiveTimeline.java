@@ -508,8 +508,9 @@ final class LiveTimeline {
                 Series series = period.series.get(one.key());
                 boolean mayBeIt = series != null
                         && !sources.containsKey(one.period().key())
-                        && (isLast || (Math.abs(startOf(one, series) + shiftMs - period.startMs) <= ROUNDING_MS
- && startMs(one.period()) <= period.startMs + ROUNDING_MS));
+                        && (isLast
+                                || (Math.abs(startOf(one, series) + shiftMs - period.startMs) <= ROUNDING_MS
+                                        && startMs(one.period()) <= period.startMs + ROUNDING_MS));
                 Slot slot = series == null || !mayBeIt ? null : newestIn(one, series);
                 if (series != null
                         && (slot != null

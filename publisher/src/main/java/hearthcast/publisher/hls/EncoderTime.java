@@ -84,6 +84,11 @@ final class EncoderTime {
         return at;
     }
 
+    /** Whether a file of this date came after the adopted index. */
+    boolean isAfterAdopted(long writtenMs) {
+        return writtenMs > adoptedMs && writtenMs <= calendar.millis();
+    }
+
     /** That of a file of this date, or 0 if that is none or seems to be of another calendar. */
     long ageMs(long writtenMs) {
         return writtenMs > adoptedMs - Adoption.MOST_STALE_MS ? calendar.millis() - writtenMs : 0;

@@ -377,7 +377,12 @@ final class LivePlaylist {
     /** Takes what is new, if it is to, and tells whether players have more. */
     boolean settle(boolean takes, long nowMs) {
         boolean changed = false;
-        if (course == Course.OLD && next >= 0 && track.isSubtitles() && !file.isFetched() && seams.lacksSeam()) {
+        if (adopted
+                && track.isSubtitles()
+                && !listed.isEmpty()
+                && seams.lacksSeam()
+                && (course == Course.OLD || first + listed.size() == next)
+                && time.isAfterAdopted(writtenMs())) {
             course = Course.RESTARTED; // Empty ones look like any that players have had.
         }
         Playlist source = latest;
@@ -712,9 +717,17 @@ final class LivePlaylist {
             return next + seams.lag();
         }
         boolean isAllNew = (leap != null && leap.isWindowLost()) || (first >= past.next() && seams.isSameEncoder());
-        long own = isAllNew ? first : first + time.firstMissed(listed, mostBacklogMs(true, nowMs));
+        long own = isAllNew ? first : first + withoutEarlierRun(time.firstMissed(listed, mostBacklogMs(true, nowMs)));
         // A listing that is that old is of a run before the others', whatever its numbers.
         return own > first + listed.size() ? own : seams.level(own, first + listed.size() - 1, usualMs(), nowMs);
+    }
+
+    /** The durations of an encoder that appends say nothing of the time that it was down, so they may lead back into its earlier run. */
+    private int withoutEarlierRun(int at) {
+        int mark = Breaks.in(Objects.requireNonNull(latest)).nextSetBit(at + 1);
+        return mark > 0 && mark < listed.size() && !track.isSubtitles() && past.hasHadEndOf(listed.subList(0, mark))
+                ? mark
+                : at;
     }
 
     /**
@@ -891,7 +904,10 @@ final class LivePlaylist {
         Taken known = track.run().get(number);
         Reference then = known == null ? null : known.segment.reference();
         Reference now = listed.get((int) (number - first)).reference();
-        if (known != null && known.placed != null && !known.segment.optional() && listed.get((int) (number - first)).optional()) {
+        if (known != null
+                && known.placed != null
+                && !known.segment.optional()
+                && listed.get((int) (number - first)).optional()) {
             return false; // A gap has its number.
         }
         if (known == null || then == null || now == null) {

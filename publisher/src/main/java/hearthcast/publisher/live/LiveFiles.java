@@ -165,7 +165,7 @@ public final class LiveFiles {
 
         /** A name has one piece for each byte, and a place on a track is known only by its piece. */
         private boolean mayGiveWayTo(Placed other) {
-            return equals(other) || first().track() < TrackLayout.FIRST_MEDIA_TRACK;
+            return equals(other) || first().inline() != null;
         }
 
         /** A name may have thousands of contents, so the checksum of the {@code whole} comes before any hash. */

@@ -352,12 +352,20 @@ public final class LiveParts {
             lane.follower = new PartFollower(
                     lane.lead,
                     (from, sequence, place, part) -> take(lane, from, sequence, place, part),
-                    why -> lane.failure = why);
+                    (from, why) -> onFailure(lane, from, why));
         }
     }
 
     private synchronized boolean take(Lane lane, PartFollower from, int sequence, int place, Made part) {
         return from.equals(lane.follower) && sequence >= lane.untaken && lane.series.add(sequence, place, part);
+    }
+
+    /** A gateway that waited for the next part would take it for slow, and list the lowest rung's in its place. */
+    private synchronized void onFailure(Lane lane, PartFollower from, String why) {
+        lane.failure = why;
+        if (from.equals(lane.follower) && lane.lead.source().isTargetBinding()) {
+            lane.series.giveUp();
+        }
     }
 
     private static void cancel(Lane lane) {

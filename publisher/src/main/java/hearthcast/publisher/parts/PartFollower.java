@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ final class PartFollower {
     }
 
     private final Taker taker;
-    private final Consumer<String> onFailure;
+    private final BiConsumer<PartFollower, String> onFailure;
     /** Both by sequence number: the names of the segments that it has begun, and the lengths of those it has finished. */
     private final NavigableMap<Integer, String> names = new TreeMap<>();
 
@@ -36,7 +36,7 @@ final class PartFollower {
     private final Thread thread;
     private Lead lead;
 
-    PartFollower(Lead lead, Taker taker, Consumer<String> onFailure) {
+    PartFollower(Lead lead, Taker taker, BiConsumer<PartFollower, String> onFailure) {
         this.lead = lead;
         this.taker = taker;
         this.onFailure = onFailure;
@@ -70,7 +70,7 @@ final class PartFollower {
             }
         } catch (IOException | BadInput | UncheckedIOException e) {
             if (!Thread.currentThread().isInterrupted()) {
-                onFailure.accept(String.valueOf(e.getMessage()));
+                onFailure.accept(this, String.valueOf(e.getMessage()));
             }
         } catch (InterruptedException cancelled) {
             Thread.currentThread().interrupt();

@@ -168,6 +168,14 @@ final class PartSeries {
         abandoned.clear();
     }
 
+    /** No more of the growing segment can be read. It is broken off now, unless its rest may yet go out as one part. */
+    void giveUp() {
+        Map.Entry<Integer, Begun> newest = begun.lastEntry();
+        if (newest != null && !isEnding(newest.getKey())) {
+            breakOff(newest.getKey(), newest.getValue());
+        }
+    }
+
     /** The number that its next part gets. */
     long next() {
         return next;
