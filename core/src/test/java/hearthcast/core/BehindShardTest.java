@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** What a shard that is behind leaves for later, as it is just after a restart. */
 class BehindShardTest {
     /** An empty batch, with a queue behind it. */
-    private record Queued(int size, long waitedMs) implements Batch {
+    record Queued(int size, long waitedMs) implements Batch {
         @Override
         public DirectBuffer datagram(int index) {
             throw new IndexOutOfBoundsException(index);

@@ -9,6 +9,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
+import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.message.AskDecoder;
 import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
@@ -183,25 +184,71 @@ class LiveAdviceTest {
         assertThat(watching.adviceAfter(0)).isEqualTo(LOWEST);
     }
 
+    @Test
+    void inAThrongItIsPromisedWhileRelaysHaveItsLowestRung() {
+        Watching watching = new Watching().inAThrong();
+        watching.stage.transport.originLacks = segment -> segment == SegmentKey.of(0, TOP, watching.sequence + 1);
+
+        assertThat(watching.adviceAfter(2_500)).isEqualTo(TOP);
+    }
+
+    @Test
+    void andNotIfTheyShouldHaveThatAndDoNot() {
+        Watching watching = new Watching().inAThrong();
+        watching.stage.transport.originLacks = segment -> SegmentKey.sequence(segment) > watching.sequence;
+
+        assertThat(watching.adviceAfter(2_500)).isEqualTo(LOWEST);
+    }
+
+    @Test
+    void aViewerGetsTheTwoRelaysThatAPromiseNeedsFromAShardThatIsBehind() {
+        Watching watching = new Watching().inAThrong();
+        watching.shard.expect(new BehindShardTest.Queued(0, 150));
+        watching.stage.runMs(900);
+        watching.shard.expect(new BehindShardTest.Queued(0, 0));
+        watching.viewer = watching.stage.viewer(Watching.VIEWER + 1);
+        watching.viewer.readAhead(32_000_000);
+        watching.adviceAfter(0);
+        watching.stage.runMs(4_000);
+
+        assertThat(watching.adviceAfter(0)).isEqualTo(TOP);
+    }
+
     /** A viewer that has played the top rung from relays for a while, one segment behind the edge. */
     private static final class Watching {
         static final int VIEWER = 500;
 
         final Stage stage = new Stage(SHARD_A);
         private final Origin origin;
-        private final Home viewer;
+        private final Shard shard;
+        private Home viewer;
         private int sequence = 100;
         private int advised = LOWEST;
 
         Watching() {
             stage.catalog = twoRungs();
             stage.transport.script = Scripted::flow;
-            stage.shard(SHARD_A);
+            shard = stage.shard(SHARD_A);
             origin = stage.origin(5_000_000);
             stage.lend(40, 4);
             viewer = stage.viewer(VIEWER);
             viewer.readAhead(32_000_000);
-            while (sequence < 112) {
+            watchUntil(112);
+        }
+
+        /** It learns of the others as it renews its grants. */
+        Watching inAThrong() {
+            while (sequence < 128) {
+                for (int serial = 0; serial < 5; serial++) {
+                    new Puppet(stage, 5 * sequence + serial).list(SegmentKey.of(0, TOP, sequence), _ -> {});
+                }
+                watchUntil(sequence + 1);
+            }
+            return this;
+        }
+
+        private void watchUntil(int end) {
+            while (sequence < end) {
                 adviceAfter(3_000);
                 stage.runMs(1_000);
             }

@@ -11,6 +11,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
+import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AskDecoder;
 import hearthcast.protocol.message.JoinEncoder;
 import hearthcast.protocol.message.OrderDecoder;
@@ -68,6 +69,26 @@ class PartsTest {
                 .filter(ask -> ask.from() >= Stage.address(FIRST_VIEWER))
                 .count();
         assertThat(asks / 4.0 / 30).as("asks for each viewer in 4 s").isLessThan(0.2);
+    }
+
+    @Test
+    void aShardOrdersNoRootsBesideThoseOfADeadOneWhoseTreesStillWork() {
+        stage.topology = new Stage(Stage.SHARD_A, Stage.SHARD_B).topology;
+        origin = stage.origin(4_000_000);
+        List<Long> shards = List.of(Stage.SHARD_A, Stage.SHARD_B);
+        shards.forEach(stage::shard);
+        start(120, 12);
+        publish(120);
+        stage.stop(shards.get(stage.topology.regions().getFirst().choice(~SegmentKey.title(TOP), 0)));
+        stage.sent.clear();
+        publish(30);
+
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID))
+                .anyMatch(answer -> answer.to() >= Stage.address(FIRST_VIEWER));
+        assertThat(stage.sent(OrderDecoder.TEMPLATE_ID))
+                .noneMatch(order -> order.read(new OrderDecoder()).root() == 1);
+        publish(90);
+        assertAllPlay(TOP);
     }
 
     @Test

@@ -208,6 +208,9 @@ final class Crowds {
                 Crowd crowd = of(reel, roster.wallOf(box.candidates), nowUs);
                 if (reel.isLive() && carried(box, crowd) == null) {
                     crowd.onInherited(nowUs);
+                    if (reel.isOfParts() && level > 0 && crowd.tree(stripe).roots() == 0) {
+                        crowd.onStray(nowUs);
+                    }
                 }
                 Carried copy = carry(box, crowd, stripe, reel.rung(listed.segment()), level, nowUs);
                 copy.isStalled = isStalled;
