@@ -25,6 +25,7 @@ Before the fourth round, on 0.8.0, whose homes [send less when unanswered](unans
 
 11. Does the whole region, on as many machines as the second round had, keep its marks and promises now that late boxes are kept apart and packets are bundled? Or do lateness and overload still spread?
 12. Who is downgraded on sound machines, and when? The logbook now tells live viewers from the rest, and has the homes' counters.
+13. After that round: on real machines, do [the changes for joiners and for a crowd that loses its relays](joiners.md) save the downgrades that the simulator says, without refusing more? An eighth can say, since the whole's sound machines matched it.
 
 ## The fourth round: the whole region
 

@@ -86,3 +86,11 @@ One run, on 142 machines, for 79 core-hours. Socket buffers were raised from 4 M
 3. [Moving boxes sooner made the kill worse](scheduler-restarts.md#after-a-third-die).
 
 Nothing was done about a shelf's two shards at one site, the stall of 190 ms, or the cost of a request.
+
+## Questions for a third cluster, written before the runs
+
+On one machine the stall is mended, and a shard's work is cheaper. One region on eight machines comes first, as often as needed, and then all 18 once.
+
+1. How much of a slow ask is the scheduler's, and how much the generator's and the tunnel's? Is p99.9 within 30 ms, before and through the kill?
+2. What do the schedulers cost now?
+3. Is every region back within 40 s of a restart, now that unanswered homes send less?
