@@ -11,6 +11,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Fewer datagrams for each decision](fewer-datagrams.md)
 - [Backing off: overloaded shards, and queues that all sources share](backing-off.md)
 - [Late boxes: a tenth of a fleet that held up the rest](late-boxes.md)
+- [A throng's joiners, and the median start](joiners.md)
 - [A city starts together](mass-start.md)
 - [Hoarding: how many slots one home can hold](hoarding.md)
 - [A shard's work at a region's size](region-size.md)

@@ -150,5 +150,5 @@ On its worst seed, 30% of downgrades are starts. The rest fall from 2 s before t
 
 **None was kept.** The mark of 250 can be had, but with slower starts, and with refusals in a deeper outage. Seeds of the scenario itself range from 198 to 737, so three of them cannot tell 504 from a rival's 473.
 
-**Still open.** On seed 77302 the whole `crowd-close` refuses 301, where 0.6.0 refuses nothing; two other new seeds refuse nothing. In a run of its first 65 s, every refusal is of a request made 7 to 9 s after the boxes began to leave, so it was promised in the 3 s after the last had gone.
+**Since [mended](bugs/live_promises_fail_as_boxes_leave.md).** On seed 77302 the whole `crowd-close` refuses 301, where 0.6.0 refuses nothing; two other new seeds refuse nothing. In a run of its first 65 s, every refusal is of a request made 7 to 9 s after the boxes began to leave, so it was promised in the 3 s after the last had gone.
 That is the moment at which Dense refuses, where one stripe's tree was broken and the home had not yet met a dead relay. This seed's requests were not traced, nor was it bisected. Greeting relays before a promise, as blind players do with their boxes, was not tried.
