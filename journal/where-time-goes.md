@@ -79,7 +79,17 @@ The job runs in real time, so its limit is [the first round's](#the-first-round)
 
 **Seen, and not traced.** A request in the settled crowd meets 3 to 8 `busy` replies, and takes 76 packets in all. When the boxes come back, relays leave their parents three times as often for 30 s, and knocks at origins double.
 
-**What it cost.** The whole took 423 core-hours, and the eighth 40. Three mistakes are worth knowing.
+**After the changes for [joiners](joiners.md) and for a crowd that loses its relays,** one more eighth, of 7a8a9b22, on as many machines. It also has the mended asks and a cheaper shard, and 3% was stolen, not 7.
+
+| Per 100,000 | Refused | Downgraded | Joiners | Live viewers, later | Films |
+|---|--:|--:|--:|--:|--:|
+| Before | 0.31 | 1,051 | 702 | 243 | 106 |
+| After | 0.29 | 674 | 437 | 136 | 101 |
+
+Joiners now take one low segment, but for the crowd's first 20 s. The whole was not run again, since the budget left no margin for it. By these ratios its sound machines would downgrade about 790, and ten starved ones would make that 1,300.
+**So what stands in the way of the mark is the test's machines:** a home whose processor has no time left lowers its rung [by design](short-of-cpu.md), and a request costs a fleet nearly five times its limit. The next run should have 229 machines for homes.
+
+**What it cost.** The whole took 423 core-hours, and each eighth 40. Three mistakes are worth knowing.
 
 - A 32nd, meant to try the scripts, never began (12 core-hours). With 20,000 titles its caches are scarce, and dealing them took each host four minutes.
 - Asking for 256 machines failed, and was charged 99.
