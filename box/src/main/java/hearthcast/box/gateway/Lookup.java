@@ -1,5 +1,6 @@
 package hearthcast.box.gateway;
 
+import java.util.ArrayList;
 import hearthcast.client.index.PartRecord;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
@@ -66,7 +67,29 @@ final class Lookup {
                 .map(Map.Entry::getValue)
                 .findAny()
                 .orElse(null);
+        named = named != null ? named : listedMap(first.track(), auto);
         return named != null ? named : mapOf(first.track(), Set.of(name));
+    }
+
+    /** One that a playlist still has, though only a page has its pieces. */
+    private @Nullable List<Piece> listedMap(int track, String auto) throws Unavailable, InterruptedException {
+        for (String path : auto.equals(Target.MP4) ? List.<String>of() : playlists(track)) {
+            for (PlaylistLine map : mapsIn(path)) {
+                String tag = Target.mapTag(path, map);
+                if (!tag.isEmpty() && auto.endsWith(tag)) {
+                    return piecesOf(path, map);
+                }
+            }
+        }
+        return null;
+    }
+
+    private List<PlaylistLine> mapsIn(String path) throws Unavailable, InterruptedException {
+        List<PlaylistLine> maps = new ArrayList<>();
+        for (String text : pages.parts(rungs.title(), index, path, patience)) {
+            text.lines().filter(line -> line.startsWith(Rungs.MAP)).forEach(line -> maps.add(new PlaylistLine(0, line)));
+        }
+        return maps;
     }
 
     /** The files that may begin with these parts of a segment, likeliest first. One that was never finished is listed as an asset. */
@@ -165,11 +188,7 @@ final class Lookup {
                 continue;
             }
             playlist = path;
-            for (String text : pages.parts(rungs.title(), index, path, patience)) {
-                text.lines()
-                        .filter(line -> line.startsWith(Rungs.MAP))
-                        .forEach(line -> maps.put(line, new PlaylistLine(0, line)));
-            }
+            mapsIn(path).forEach(map -> maps.put(map.text(), map));
         }
         if (maps.size() > 1 || hasAssetLeft()) {
             return null;
