@@ -103,6 +103,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Where a publisher cannot tell, it refuses](cannot-tell-in-publishing.md)
 - [A live event's past: pages, and two starts](pages.md)
 - [A past that is only away](prologue.md)
+- [Where watchers go on after a leap](landing-a-leap.md)
+- [A period that is announced late](late-periods.md)
 - [Getting lost segments back from boxes](recall.md)
 - [One gate for every live edition](listing-gate.md)
 - [No earlier publisher undoes a removal](removals.md)

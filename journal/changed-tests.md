@@ -405,3 +405,4 @@ Changed since, and yet to have a second reader:
 
 - `LostPastTest.butNotToAnEncoderThatHasFinished` is about a page that may only be out of reach, but had every keeper answer. One is now away, with the same assertions. With all answering the page is [salvaged](bugs/page_lost_after_the_end.md), and `KeptRecordingTest` requires that a shorter listing still replaces nothing.
 - `moments=14 rungs=1 parts=1 gaps=14 start@0` left the stories that hold, since the narrower oracle sees a 503 in it.
+- `LowLatencyDashTest.partsThatFollowAPlaylistAre...` is now `aGrowingSegmentIsListedOnlyIfItsPeriodGoesOn`. Its row for an MPD that borrows no parts went, since [it borrows them again](late-periods.md). `LivePartsTest.anMpdBesideItVouches...` went with the code that it tested; the stories with `cues` and `parts` take its place.

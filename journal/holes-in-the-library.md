@@ -19,6 +19,11 @@ An MPD's late segments go on the asset track, under numbers that nobody knows be
 **A step back, which the random broadcasts found.** A playlist and an MPD that get out of step may each put one file on their track. The second place used to replace the first in the index, which hid that. Once each airing kept its piece, 12 of 700 seeds had a list that went back or repeated.
 `LiveOrder.withoutCopies` plays such a file at its first place. Sharing that place in the publisher would be better, but not enough: a past that is read late still lands behind what the MPD has sent.
 
+**The order is now the manifest's.** `withoutCopies` mended one way in which a track's numbers are not its order, and 16 of 2,000 seeds showed five more: a playlist and an MPD that land apart at a takeover, a past that is read late around an ad,
+segments that a successor or a leap places again, and those that a join cuts. All are right in the manifest. So unless the numbers are plainly in order, the list is the track's playlist, or else its MPD, after whatever has left that.
+That deleted `withoutCopies` and the placing of assets. Files that have left keep the order in which the application had them. It costs reading the pages once, also for an event whose encoder has used names again.
+One that has just tuned in may still find a copy among the files behind the window.
+
 **What is left.**
 
 - A promise that becomes a gap, or that a successor has to put on the asset track, loses its key. An application whose last key that was goes on at the newest, and can tell that it has.

@@ -10,4 +10,6 @@
 
 **Cost.** An MPD whose source offers only whole segments no longer borrows the playlist's parts. It keeps its usual delay, as it would if it were published alone. Nothing can tell when such a source will begin a period.
 
-**Test.** `LowLatencyDashTest.partsThatFollowAPlaylistAreListedOnlyAsFarAsTheMpdsSourceVouchesForItsPeriod`, the test after it, and `LivePartsTest`.
+That cost has since gone: such a segment [stays in its period](../late-periods.md), and the MPD borrows parts again.
+
+**Test.** `LowLatencyDashTest.aGrowingSegmentIsListedOnlyIfItsPeriodGoesOn`, the test after it, and the stories with `cues` and `parts` in `holding.txt`.
