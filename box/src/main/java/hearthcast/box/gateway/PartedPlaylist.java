@@ -82,7 +82,9 @@ final class PartedPlaylist {
                 * (stated != null
                         ? Math.ceilDiv(stated.targetUs(), 1_000)
                         : rungs.title().tracks().get(track).partMs());
-        parts = stated != null && names(rungs.file(path, uris.getLast()), stated.nextSegment() - 1) ? stated : null;
+        // Some players are shown a text from before a leap, which these would not follow.
+        boolean waits = notes.containsKey(TitleIndex.WAITING_NOTE + path);
+        parts = stated != null && !waits && names(rungs.file(path, uris.getLast()), stated.nextSegment() - 1) ? stated : null;
         if (parts != null) {
             place(parts, rungs, path);
         }

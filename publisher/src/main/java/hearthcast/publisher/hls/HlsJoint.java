@@ -86,10 +86,10 @@ public final class HlsJoint {
             return Optional.ofNullable(overlapMs);
         }
 
-        /** Whether all agree that both have, and one of those is nowhere else. */
+        /** Whether all agree that both have, up to a lost page's gaps, whose number is a guess, and one of those is nowhere else. */
         private static boolean areOne(List<Shown> some, List<Shown> others, Map<Long, Long> counts) {
             boolean hasUnique = false;
-            for (int at = 0; at < Math.min(some.size(), others.size()); at++) {
+            for (int at = 0; at < Math.min(some.size(), others.size()) && !(hasUnique && some.get(at).piece == null); at++) {
                 if (some.get(at).piece != null && others.get(at).piece != null) {
                     if (some.get(at).mark() != others.get(at).mark()) {
                         return false;

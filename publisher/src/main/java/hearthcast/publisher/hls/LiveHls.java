@@ -535,6 +535,8 @@ public final class LiveHls implements LiveManifest {
     private boolean isUnplayable(Item item, boolean ended) {
         LivePlaylist playlist =
                 item.reference() == null ? null : media.get(item.reference().path());
-        return item.line().isUri() && playlist != null && (!playlist.hasSegments() || (ended && isOutlived(playlist)));
+        // In a blackout all have only gaps, and a top playlist needs a variant.
+        boolean isBlackout = listed.stream().noneMatch(one -> one.hasSegments() && isVariant(one));
+        return item.line().isUri() && playlist != null && (!(isBlackout ? playlist.hasBegun() : playlist.hasSegments()) || (ended && isOutlived(playlist)));
     }
 }

@@ -576,13 +576,19 @@ public final class LiveFiles {
     public synchronized Placed placeEarlier(
             Reference reference, boolean isPromised, byte[] content, int track, int sequence) {
         Placed known = known(reference, content);
+        // The title's other manifest may have placed these bytes under the name that was promised.
+        Placed promised = isPromised ? find(reference.path(), reference.offset()) : null;
+        boolean isSame = promised != null && promised.is(content);
+        if (promised != null && isSame && promised.first().track() == track) {
+            return promised;
+        }
         Placed placed = new Placed();
         if (useEarlier(track, sequence)) {
             placed.pieces.add(send(track, sequence, 0, content));
         } else if (known != null) {
             return known;
         }
-        boolean keepsName = isPromised && find(reference.path(), reference.offset()) == null;
+        boolean keepsName = isPromised && (promised == null || isSame);
         return register(reference, keepsName ? 0 : versionFor(reference, placed, content), placed, content);
     }
 
