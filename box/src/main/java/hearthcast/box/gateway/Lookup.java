@@ -1,12 +1,12 @@
 package hearthcast.box.gateway;
 
-import java.util.ArrayList;
 import hearthcast.client.index.PartRecord;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -87,7 +87,9 @@ final class Lookup {
     private List<PlaylistLine> mapsIn(String path) throws Unavailable, InterruptedException {
         List<PlaylistLine> maps = new ArrayList<>();
         for (String text : pages.parts(rungs.title(), index, path, patience)) {
-            text.lines().filter(line -> line.startsWith(Rungs.MAP)).forEach(line -> maps.add(new PlaylistLine(0, line)));
+            text.lines()
+                    .filter(line -> line.startsWith(Rungs.MAP))
+                    .forEach(line -> maps.add(new PlaylistLine(0, line)));
         }
         return maps;
     }

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,9 @@ final class PartedPlaylist {
                         : rungs.title().tracks().get(track).partMs());
         // Some players are shown a text from before a leap, which these would not follow.
         boolean waits = notes.containsKey(TitleIndex.WAITING_NOTE + path);
-        parts = stated != null && !waits && names(rungs.file(path, uris.getLast()), stated.nextSegment() - 1) ? stated : null;
+        parts = stated != null && !waits && names(rungs.file(path, uris.getLast()), stated.nextSegment() - 1)
+                ? stated
+                : null;
         if (parts != null) {
             place(parts, rungs, path);
         }
@@ -284,7 +287,14 @@ final class PartedPlaylist {
         StringBuilder text = new StringBuilder(SERVER_CONTROL.matcher(shown).replaceAll(""));
         int at = text.length();
         int placed = all.keySet().stream().mapToInt(back -> back + 1).max().orElse(0);
-        for (int back = lacking; back < placed && (at = text.lastIndexOf("#EXTINF", at - 1)) > 0; back++) {
+        // A sequel has pages of its own, and segments cannot be counted across one.
+        int paged = Pages.MARK
+                .matcher(text)
+                .results()
+                .mapToInt(MatchResult::start)
+                .max()
+                .orElse(0);
+        for (int back = lacking; back < placed && (at = text.lastIndexOf("#EXTINF", at - 1)) > paged; back++) {
             text.insert(at, tags(all.get(back), isAuto));
         }
         return text.insert(

@@ -247,7 +247,8 @@ public final class LiveOrder {
             int last = row.reversed().stream()
                     .filter(piece -> piece.track() == track && !promised.contains(piece))
                     .limit(1)
-                    .mapToInt(piece -> numbered.indexOf(piece.key(listedBy)) + (isMpd ? 0 : MOST_BEHIND))
+                    .mapToInt(piece ->
+                            isMpd ? numbered.indexOf(piece.key(listedBy)) : lastCopy(piece, numbered) + MOST_BEHIND)
                     .findAny()
                     .orElse(-1);
             if (last > furthest) {
@@ -260,6 +261,19 @@ public final class LiveOrder {
         return best.stream()
                 .filter(piece -> piece.track() == track || isAsset(piece))
                 .toList();
+    }
+
+    /** An MPD that is out of step with the playlist places the same bytes again. */
+    private int lastCopy(Piece piece, List<Long> numbered) {
+        Set<Long> copies = files.values().stream()
+                .flatMap(file -> file.values().stream())
+                .filter(other -> other.checksum() == piece.checksum())
+                .map(other -> other.key(listedBy))
+                .collect(Collectors.toSet());
+        return IntStream.range(0, numbered.size())
+                .filter(at -> copies.contains(numbered.get(at)))
+                .max()
+                .orElse(-1);
     }
 
     private void findHoles(String path, String mpd, @Nullable String owed) throws IOException {

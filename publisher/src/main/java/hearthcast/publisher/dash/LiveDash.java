@@ -97,7 +97,8 @@ public final class LiveDash implements LiveManifest {
         if (file.isFetched() && file.askedMs() == nowMs) {
             pace(nowMs);
         }
-        // An encoder that has removed its MPD is restarting, and the clock would list the next run's files for this one.
+        // An encoder that has removed its MPD is restarting, and the clock would list the next run's files for this
+        // one.
         boolean isWithdrawn = timeline.edge().isClocked() && !file.isFetched() && file.problem() != null;
         boolean hasTaken = takes && !isWithdrawn && intake.take(mpd, nowMs);
         sightedMs = hasTaken && intake.clockedUntilMs() > openedMs ? nowMs : sightedMs;

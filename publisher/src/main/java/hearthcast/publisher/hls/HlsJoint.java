@@ -89,7 +89,9 @@ public final class HlsJoint {
         /** Whether all agree that both have, up to a lost page's gaps, whose number is a guess, and one of those is nowhere else. */
         private static boolean areOne(List<Shown> some, List<Shown> others, Map<Long, Long> counts) {
             boolean hasUnique = false;
-            for (int at = 0; at < Math.min(some.size(), others.size()) && !(hasUnique && some.get(at).piece == null); at++) {
+            for (int at = 0;
+                    at < Math.min(some.size(), others.size()) && !(hasUnique && some.get(at).piece == null);
+                    at++) {
                 if (some.get(at).piece != null && others.get(at).piece != null) {
                     if (some.get(at).mark() != others.get(at).mark()) {
                         return false;
@@ -120,12 +122,14 @@ public final class HlsJoint {
                     .anyMatch(one -> !shared.contains(one.mark()));
         }
 
+        /** Of those that the earlier playlist can fill. */
         long lastGapEndsMs() {
             long endsMs = 0;
             long atMs = 0;
             for (Shown one : after.subList(0, within(after, overlapMs))) {
                 atMs += one.durationMs;
-                endsMs = one.piece == null ? atMs : endsMs;
+                int same = before.size() - 1 - within(before.reversed(), overlapMs - atMs + one.durationMs / 2);
+                endsMs = one.piece == null && same >= 0 && before.get(same).piece != null ? atMs : endsMs;
             }
             return endsMs;
         }

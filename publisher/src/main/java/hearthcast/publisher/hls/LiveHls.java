@@ -537,6 +537,8 @@ public final class LiveHls implements LiveManifest {
                 item.reference() == null ? null : media.get(item.reference().path());
         // In a blackout all have only gaps, and a top playlist needs a variant.
         boolean isBlackout = listed.stream().noneMatch(one -> one.hasSegments() && isVariant(one));
-        return item.line().isUri() && playlist != null && (!(isBlackout ? playlist.hasBegun() : playlist.hasSegments()) || (ended && isOutlived(playlist)));
+        return item.line().isUri()
+                && playlist != null
+                && (!(isBlackout ? playlist.hasBegun() : playlist.hasSegments()) || (ended && isOutlived(playlist)));
     }
 }
