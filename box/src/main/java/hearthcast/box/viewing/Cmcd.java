@@ -44,6 +44,10 @@ public final class Cmcd {
         return "?1".equals(values.get("bs"));
     }
 
+    boolean isStarting() {
+        return "?1".equals(values.get("su"));
+    }
+
     long bufferMs() {
         return number("bl");
     }

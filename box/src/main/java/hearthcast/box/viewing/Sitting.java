@@ -74,6 +74,7 @@ public final class Sitting {
     private boolean isStartCounted;
     private boolean speaks;
     private boolean hasToldBuffer;
+    private boolean hasToldOfStart;
     private long leapedMs = Long.MIN_VALUE / 2;
     private long starvedMs = Long.MIN_VALUE / 2;
     private boolean hasRecovered = true;
@@ -102,8 +103,10 @@ public final class Sitting {
         refusedMs = Long.MIN_VALUE / 2;
         takeStartDelay(said);
         int step = last == null ? 0 : footage.number() - last.number();
-        // A live player may find no use for its first segment. Shaka names no buffer while it has none.
-        boolean startsHere = ++segments == 2 && !isStartCounted && !said.isEmpty() && said.bufferMs() <= EMPTY_MS;
+        // A live player may find no use for its first segment. Shaka says that it is starting, and names no buffer while it has none.
+        hasToldOfStart |= said.isStarting();
+        boolean hasNothing = said.bufferMs() == UNKNOWN ? hasToldOfStart && footage.isLive() : said.bufferMs() <= EMPTY_MS;
+        boolean startsHere = ++segments == 2 && !isStartCounted && hasNothing;
         if (last == null || startsHere) {
             givenMs = 0;
             firstGivenMs = nowMs;

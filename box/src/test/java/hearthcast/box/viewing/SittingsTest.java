@@ -111,6 +111,19 @@ class SittingsTest {
         assertThat(tallies()).containsEntry("start_ms", 2_900L).doesNotContainKey("stalls");
     }
 
+    @ParameterizedTest
+    @CsvSource({"'sid=\"a\",cid=\"b\"', false", "'sid=\"a\",ot=v', true", "'sid=\"a\",su', false"})
+    void aPlayerThatNeverNamesItsBufferStartsWithItsFirstSegment(String said, boolean isLive) {
+        ageMs = isLive ? 2_500 : Footage.NOT_LIVE;
+        tuneIn(said, 0);
+        give(said, 0, 0, 400);
+        give(said, 1, 400, 2_000);
+        give(said, 2, 2_000, 3_600);
+        give(said, 3, 3_600, 20_000);
+
+        assertThat(tallies()).containsEntry("start_ms", 400L);
+    }
+
     @Test
     void playersCountApartAndNotOnceTheyHaveLeft() {
         for (String session : List.of("sid=\"1\"", "sid=\"2\"")) {
