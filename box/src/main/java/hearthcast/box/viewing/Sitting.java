@@ -103,9 +103,11 @@ public final class Sitting {
         refusedMs = Long.MIN_VALUE / 2;
         takeStartDelay(said);
         int step = last == null ? 0 : footage.number() - last.number();
-        // A live player may find no use for its first segment. Shaka says that it is starting, and names no buffer while it has none.
+        // A live player may find no use for its first segment. Shaka says that it is starting, and names no buffer
+        // while it has none.
         hasToldOfStart |= said.isStarting();
-        boolean hasNothing = said.bufferMs() == UNKNOWN ? hasToldOfStart && footage.isLive() : said.bufferMs() <= EMPTY_MS;
+        boolean hasNothing =
+                said.bufferMs() == UNKNOWN ? hasToldOfStart && footage.isLive() : said.bufferMs() <= EMPTY_MS;
         boolean startsHere = ++segments == 2 && !isStartCounted && hasNothing;
         if (last == null || startsHere) {
             givenMs = 0;

@@ -24,18 +24,27 @@ public final class OwnAddresses implements Supplier<List<Long>> {
     /** How long a change may go unseen. */
     public static final long FRESH_US = 10_000_000;
 
+    /** A host that has none is waiting for its network, and cannot tell by which family to send until it has one. */
+    private static final long NONE_FRESH_US = 200_000;
+
     /** The first of 2000::/3, which stands for a peer anywhere. */
     private static final long FAR_SUBNET = 0x2000L << 48;
 
     private final long bound;
-    private final LongSupplier server;
+    private final Supplier<Stream<InetAddress>> lookUp;
+    private final LongSupplier clockUs;
     private List<Long> known = List.of();
     private long staleAtUs;
 
     /** @param server where the socket's IPv4 datagrams go, or {@link Addresses#ANY} if there is no such server */
     public OwnAddresses(long bound, LongSupplier server) {
+        this(bound, () -> Stream.concat(ipv4(server.getAsLong()).stream(), ipv6().stream()), Loop::nowUs);
+    }
+
+    OwnAddresses(long bound, Supplier<Stream<InetAddress>> lookUp, LongSupplier clockUs) {
         this.bound = bound;
-        this.server = server;
+        this.lookUp = lookUp;
+        this.clockUs = clockUs;
     }
 
     @Override
@@ -43,17 +52,17 @@ public final class OwnAddresses implements Supplier<List<Long>> {
         if (!Addresses.isAny(bound)) {
             return List.of(bound);
         }
-        if (Loop.nowUs() >= staleAtUs) {
-            staleAtUs = Loop.nowUs() + FRESH_US;
-            known = Stream.concat(ipv4().stream(), ipv6().stream())
+        long nowUs = clockUs.getAsLong();
+        if (nowUs >= staleAtUs) {
+            known = lookUp.get()
                     .map(host -> Addresses.of(new InetSocketAddress(host, Address.port(bound))))
                     .toList();
+            staleAtUs = nowUs + (known.isEmpty() ? NONE_FRESH_US : FRESH_US);
         }
         return known;
     }
 
-    private Optional<InetAddress> ipv4() {
-        long target = server.getAsLong();
+    private static Optional<InetAddress> ipv4(long target) {
         return Addresses.isAny(target)
                 ? local().filter(host -> host instanceof Inet4Address && !host.isLoopbackAddress())
                         .findFirst()

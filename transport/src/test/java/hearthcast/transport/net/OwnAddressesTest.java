@@ -3,8 +3,13 @@ package hearthcast.transport.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,6 +30,22 @@ class OwnAddressesTest {
 
         assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).endsWith(own);
         assertThat(process.waitFor()).isZero();
+    }
+
+    @Test
+    void aHostThatHadNoAddressSeesItsFirstAtOnce() {
+        List<InetAddress> present = new ArrayList<>();
+        AtomicLong nowUs = new AtomicLong();
+        OwnAddresses own = new OwnAddresses(Addresses.ANY, present::stream, nowUs::get);
+        assertThat(own.get()).isEmpty();
+
+        present.add(InetAddress.ofLiteral("192.168.1.77"));
+        nowUs.addAndGet(250_000);
+        assertThat(own.get()).hasSize(1);
+
+        present.clear();
+        nowUs.addAndGet(OwnAddresses.FRESH_US / 2);
+        assertThat(own.get()).as("one that has an address looks seldom").hasSize(1);
     }
 
     static void main(String[] args) {
