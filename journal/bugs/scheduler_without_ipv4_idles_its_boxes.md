@@ -1,12 +1,14 @@
-# scheduler_without_ipv4_idles_its_boxes
+# A scheduler with only IPv6, beside origins with only IPv4, idled its boxes while `status` passed
 
-**Open.** Found by a model tester of the core.
+**Found by** a tester, who ran the manual's own example of a cluster.
 
-**How it shows.** With the manual's example of hosts, an origin with only IPv4 and a scheduler with only IPv6, that scheduler gave no grant in 50 s. Its five boxes sent nothing, while the other three sent 94 MB.
-No request was refused or wrong, and `status` passed. A firewall between the two does the same.
+**How it showed.** That scheduler kept its half of the boxes, and they sent next to nothing.
 
-**Cause,** from reading. A shard's socket has its host's one family, so its polls reach no origin. Origins then tell the other shards that it is down, and viewers pass it over. Its boxes are not told, and stay.
+**Cause.** No datagram can pass between the two. A shard that hears no origin orders no copies, which is right while origins are down. Here the origins were well, so nothing failed a check.
 
-**Not tried yet.** A shard that hears no origin, while others do, could drain its boxes. `status` could name it. Refusing such a `cluster.toml` would stop clusters that run today.
+**Fix.** `status` fails, and says what to change. A first try failed the scheduler's `/health`, which is for what a restart might cure, and kept the cluster from coming up. The check needs both that the directory lists no family in common and that the shard hears no origin, since `bind = "::"` can reach one all the same.
+The manual's example no longer has this layout. Relaying between the families was not built: it would be a new path for the cap's reservations, to spare one address.
 
-**Test.** The script of this name in `tools/known-issues/cases`.
+**Cost.** None. A scheduler that is apart from only some origins is not reported, since its boxes work.
+
+**Test.** `ServerLayoutTest.aShardIsApartFromOriginsWithWhichItHasNoFamilyInCommon`, and the case.

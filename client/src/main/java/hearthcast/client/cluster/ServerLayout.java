@@ -1,5 +1,8 @@
 package hearthcast.client.cluster;
 
+import java.util.stream.Collectors;
+import java.util.Collections;
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -98,6 +101,20 @@ public record ServerLayout(
                 .filter(Objects::nonNull)
                 .map(literal -> new InetSocketAddress(InetAddress.ofLiteral(literal), portOf(number)))
                 .toList();
+    }
+
+    /** Whether this server has no family of addresses in common with any origin. */
+    public boolean isApartFromOrigins(long number) {
+        Set<Class<?>> own = families(number);
+        List<Class<?>> theirs =
+                origins.stream().flatMap(origin -> families(origin).stream()).toList();
+        return !own.isEmpty() && !theirs.isEmpty() && Collections.disjoint(own, theirs);
+    }
+
+    private Set<Class<?>> families(long number) {
+        return addresses(number).stream()
+                .map(address -> address.getAddress().getClass())
+                .collect(Collectors.toSet());
     }
 
     /**

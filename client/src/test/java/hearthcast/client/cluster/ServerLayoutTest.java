@@ -1,5 +1,6 @@
 package hearthcast.client.cluster;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
@@ -38,6 +39,21 @@ class ServerLayoutTest {
         assertThat(sources)
                 .map(source -> String.valueOf(layout.schedulerAt(0, sources, source, ServerLayoutTest::lookUp)))
                 .containsExactly(places.split(" "));
+    }
+
+    /** A number in 0.0.0.0/8 stands for a server without IPv4. */
+    @ParameterizedTest
+    @CsvSource({"false, true, true, false, true", "true, false, false, true, true", "true, true, true, false, false", "false, true, true, true, false", "false, false, true, false, false"})
+    void aShardIsApartFromOriginsWithWhichItHasNoFamilyInCommon(
+            boolean shard4, boolean shard6, boolean origin4, boolean origin6, boolean isApart) {
+        long shard = shard4 ? FIRST : 1L << 16 | 7_000;
+        long origin = origin4 ? SECOND : 2L << 16 | 7_000;
+        Map<Long, String> ipv6 = new HashMap<>();
+        ipv6.compute(shard, (_, _) -> shard6 ? "fd00::1" : null);
+        ipv6.compute(origin, (_, _) -> origin6 ? "fd00::2" : null);
+
+        assertThat(new ServerLayout(List.of(), List.of(origin), List.of(), true, ipv6).isApartFromOrigins(shard))
+                .isEqualTo(isApart);
     }
 
     /** The ring alone is the same for two schedulers on one host's consecutive ports as for one with two shards. */

@@ -21,6 +21,7 @@ public record FleetHealth(List<ServerStatus> schedulers) {
     public static final Duration RECENT = Duration.ofMinutes(3);
 
     public static final String BOXES_OVERDUE = "scheduler_boxes_overdue";
+    public static final String APART_FROM_ORIGINS = "scheduler_apart_from_origins";
     public static final String CONNECTED = "connected";
     public static final String UNREACHABLE = "unreachable";
 
@@ -52,6 +53,9 @@ public record FleetHealth(List<ServerStatus> schedulers) {
         boolean areRejoining = sum("scheduler_uploads_resuming") > 0 && (boxes() > 0 || sum(BOXES_OVERDUE) == 0);
         if (sum("scheduler_uploads_off") > 0 || areRejoining) {
             return Optional.empty();
+        }
+        if (sum(APART_FROM_ORIGINS) > 0) {
+            return Optional.of("A scheduler's boxes carry nothing: it shares neither IPv4 nor IPv6 with any origin. Give it or them a second `host`.");
         }
         if (tried >= ENOUGH_CONNECTIONS && sum(CONNECTIONS, CONNECTED) < LEAST_SUCCESS * tried) {
             return Optional.of("Most connections to boxes fail: the boxes have gone, or UDP between homes is blocked.");

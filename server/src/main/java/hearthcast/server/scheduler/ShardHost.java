@@ -1,5 +1,8 @@
 package hearthcast.server.scheduler;
 
+import hearthcast.server.control.FleetHealth;
+import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.protocol.Counters;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.RoutedSocket;
 import hearthcast.core.cap.Quota;
@@ -95,6 +98,12 @@ final class ShardHost implements AutoCloseable {
         loop.close();
     }
 
+    /** Origins that are down are their own problem. One that no datagram can reach from here looks well. */
+    private boolean isApartFromOrigins(Counters<ShardCounter> counters) {
+        return counters.get(ShardCounter.NOW_CENTRAL_BYTES_PER_S) == 0
+                && directory.listing().layout().isApartFromOrigins(directory.standing(local).sender());
+    }
+
     private void step(RecentCounts recent) {
         recent.step();
         loop.after(RecentCounts.STEP_US, () -> step(recent));
@@ -130,6 +139,8 @@ final class ShardHost implements AutoCloseable {
             recent.reportTo(admin.metrics(), Integer.toString(local));
             step(recent);
             countIsps(shard);
+            Counters<ShardCounter> counters = shard.counters();
+            admin.metrics().gauge(FleetHealth.APART_FROM_ORIGINS, "1 if it hears no origin, and shares neither IPv4 nor IPv6 with any.", () -> isApartFromOrigins(counters) ? 1 : 0);
         }
     }
 }
