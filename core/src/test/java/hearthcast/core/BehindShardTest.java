@@ -1,5 +1,8 @@
 package hearthcast.core;
 
+import hearthcast.protocol.message.BeatDecoder;
+import hearthcast.protocol.message.AckDecoder;
+import hearthcast.core.scheduler.ShardCounter;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +24,39 @@ class BehindShardTest {
         public DirectBuffer datagram(int index) {
             throw new IndexOutOfBoundsException(index);
         }
+    }
+
+    @Test
+    void aShardThatShedsAsksKeepsItsBoxesAndTakesNewOnesOnlyOnceItKeepsUp() {
+        Stage stage = new Stage(SHARD_A);
+        Shard shard = stage.shard(SHARD_A);
+        stage.box(1, 2);
+        stage.runMs(13_000);
+        long renewals = shard.counters().get(ShardCounter.RENEWALS);
+
+        shard.expect(new Queued(0, 500));
+        stage.box(2, 2);
+        stage.runMs(13_000);
+        assertThat(shard.counters().get(ShardCounter.TERMS)).isOne();
+        assertThat(shard.counters().get(ShardCounter.RENEWALS)).isGreaterThan(renewals);
+
+        shard.expect(new Queued(0, 0));
+        stage.runUntil(() -> shard.counters().get(ShardCounter.TERMS) == 2, 60_000);
+    }
+
+    @Test
+    void norDoesItCallBackTheBoxesOfItsEarlierRun() {
+        Stage stage = new Stage(SHARD_A);
+        stage.shard(SHARD_A);
+        stage.box(1, 2);
+        stage.runMs(13_000);
+
+        stage.shard(SHARD_A).expect(new Queued(0, 500));
+        stage.sent.clear();
+        stage.runUntil(() -> !stage.sent(BeatDecoder.TEMPLATE_ID).isEmpty(), 30_000);
+        stage.runMs(100);
+
+        assertThat(stage.sent(AckDecoder.TEMPLATE_ID)).isEmpty();
     }
 
     @Test
