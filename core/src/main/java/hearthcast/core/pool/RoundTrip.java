@@ -37,7 +37,7 @@ public final class RoundTrip {
     }
 
     /** When a reply is late, if queues are short. Samples are rare, so one from a long queue would count for minutes. */
-    long promptUs() {
+    public long promptUs() {
         return Math.clamp(3 * leastUs, LEAST_OVERDUE_US, overdueUs());
     }
 

@@ -1,5 +1,6 @@
 package hearthcast.lab.bench.placement;
 
+import hearthcast.core.pool.RoundTrip;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
@@ -64,7 +65,8 @@ final class Pacing {
         if (pool.owner != null) {
             pool.manners.silence.onSent(shard(pool), now, wire.random());
         }
-        return now + pool.manners.roundTrip.overdueUs() + (isPrompt ? 0 : PATIENCE_US) + slowerUs;
+        RoundTrip trip = pool.manners.roundTrip;
+        return now + (isPrompt ? trip.promptUs() : trip.overdueUs() + PATIENCE_US) + slowerUs;
     }
 
     void onOverdue(AskingHome pool, int shard) {
