@@ -1,15 +1,15 @@
 package hearthcast.core;
 
-import hearthcast.protocol.message.BeatDecoder;
-import hearthcast.protocol.message.AckDecoder;
-import hearthcast.core.scheduler.ShardCounter;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.Batch;
+import hearthcast.protocol.message.AckDecoder;
+import hearthcast.protocol.message.BeatDecoder;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;

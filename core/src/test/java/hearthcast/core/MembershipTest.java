@@ -16,6 +16,7 @@ import hearthcast.core.scheduler.Months;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.Tuning;
+import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.AckDecoder;
 import hearthcast.protocol.message.BeatDecoder;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -235,6 +237,26 @@ class MembershipTest {
         assertThat(IntStream.rangeClosed(1, MANY).filter(serial -> stage.homeShard(serial) == 0))
                 .allMatch(
                         serial -> shards.getFirst().explainBox(Stage.id(serial)).lending());
+    }
+
+    @Test
+    void theyKeepTheirTurnsWhenViewersWarnThemOfARestart() {
+        startMany();
+        stage.runMs(90_000);
+        Puppet viewer = new Puppet(stage, MANY + 1);
+        Puppet.Granted granted = viewer.meet(Stage.SEGMENT);
+        long box = Stage.address((int) HomeId.serial(granted.grant.box()));
+        BooleanSupplier hasBeaten =
+                () -> stage.sent(BeatDecoder.TEMPLATE_ID).stream().anyMatch(beat -> beat.from() == box);
+        stage.sent.clear();
+        stage.runUntil(hasBeaten, 30_000);
+        stage.runMs(6_100);
+
+        stage.sent.clear();
+        viewer.greet(granted, greet -> greet.shardIsYoung((short) 1));
+        stage.runMs(11_000);
+
+        assertThat(hasBeaten.getAsBoolean()).isFalse();
     }
 
     private void startMany() {

@@ -1,10 +1,10 @@
 package hearthcast.client.cluster;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -43,7 +43,13 @@ class ServerLayoutTest {
 
     /** A number in 0.0.0.0/8 stands for a server without IPv4. */
     @ParameterizedTest
-    @CsvSource({"false, true, true, false, true", "true, false, false, true, true", "true, true, true, false, false", "false, true, true, true, false", "false, false, true, false, false"})
+    @CsvSource({
+        "false, true, true, false, true",
+        "true, false, false, true, true",
+        "true, true, true, false, false",
+        "false, true, true, true, false",
+        "false, false, true, false, false"
+    })
     void aShardIsApartFromOriginsWithWhichItHasNoFamilyInCommon(
             boolean shard4, boolean shard6, boolean origin4, boolean origin6, boolean isApart) {
         long shard = shard4 ? FIRST : 1L << 16 | 7_000;

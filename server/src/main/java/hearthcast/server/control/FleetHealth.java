@@ -55,7 +55,8 @@ public record FleetHealth(List<ServerStatus> schedulers) {
             return Optional.empty();
         }
         if (sum(APART_FROM_ORIGINS) > 0) {
-            return Optional.of("A scheduler's boxes carry nothing: it shares neither IPv4 nor IPv6 with any origin. Give it or them a second `host`.");
+            return Optional.of(
+                    "A scheduler's boxes carry nothing: it shares neither IPv4 nor IPv6 with any origin. Give it or them a second `host`.");
         }
         if (tried >= ENOUGH_CONNECTIONS && sum(CONNECTIONS, CONNECTED) < LEAST_SUCCESS * tried) {
             return Optional.of("Most connections to boxes fail: the boxes have gone, or UDP between homes is blocked.");

@@ -1,17 +1,17 @@
 package hearthcast.server.scheduler;
 
-import hearthcast.server.control.FleetHealth;
-import hearthcast.core.scheduler.ShardCounter;
-import hearthcast.protocol.Counters;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.RoutedSocket;
 import hearthcast.core.cap.Quota;
 import hearthcast.core.cap.Reserver;
 import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.daemon.LoopWatch;
 import hearthcast.daemon.ServerSockets;
 import hearthcast.daemon.admin.AdminServer;
+import hearthcast.protocol.Counters;
 import hearthcast.protocol.Tuning;
+import hearthcast.server.control.FleetHealth;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
@@ -101,7 +101,10 @@ final class ShardHost implements AutoCloseable {
     /** Origins that are down are their own problem. One that no datagram can reach from here looks well. */
     private boolean isApartFromOrigins(Counters<ShardCounter> counters) {
         return counters.get(ShardCounter.NOW_CENTRAL_BYTES_PER_S) == 0
-                && directory.listing().layout().isApartFromOrigins(directory.standing(local).sender());
+                && directory
+                        .listing()
+                        .layout()
+                        .isApartFromOrigins(directory.standing(local).sender());
     }
 
     private void step(RecentCounts recent) {
@@ -140,7 +143,11 @@ final class ShardHost implements AutoCloseable {
             step(recent);
             countIsps(shard);
             Counters<ShardCounter> counters = shard.counters();
-            admin.metrics().gauge(FleetHealth.APART_FROM_ORIGINS, "1 if it hears no origin, and shares neither IPv4 nor IPv6 with any.", () -> isApartFromOrigins(counters) ? 1 : 0);
+            admin.metrics()
+                    .gauge(
+                            FleetHealth.APART_FROM_ORIGINS,
+                            "1 if it hears no origin, and shares neither IPv4 nor IPv6 with any.",
+                            () -> isApartFromOrigins(counters) ? 1 : 0);
         }
     }
 }

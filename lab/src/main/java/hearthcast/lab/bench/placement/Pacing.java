@@ -1,9 +1,9 @@
 package hearthcast.lab.bench.placement;
 
-import hearthcast.core.pool.RoundTrip;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.pool.RoundTrip;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.Scatter;
 
