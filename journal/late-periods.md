@@ -15,7 +15,7 @@ An [earlier fix](bugs/next_period_segment_listed_in_old.md) had stopped an MPD f
 | Take it back, as DASH allows for a period that ends early | Players fetch and play the same media twice. |
 | **What players have had stays in its period, and the next begins after it** | Chosen. A cue's period goes on with the same initialisation and media times, so either period can hold the segment. Events keep their times. |
 
-`Overrun` decides once for each of the source's periods, by a rendition whose segment was growing, so that subtitles follow it. It does nothing if the initialisation or the times differ:
+`Overrun` decides once for each of the source's periods, for all of its renditions. It does nothing if any is new, or has another initialisation or other times:
 a source that changes those unannounced breaks its own players too.
 
 The index still says how far a gateway may list early, but `PlayersMpd` now works that out from the period that it shows, and `LiveParts` keeps nothing of periods. So an MPD borrows parts again.
@@ -30,6 +30,7 @@ An answer that has begun is finished from the next edition, if the bytes agree.
 ## Wrong guesses
 
 - **The next segment could be listed early too.** The new period has no segment yet, so that one was listed in the old period in turn. The index has to say that the period has ended.
+- **The first rendition could decide, and one that did not go on could do without those segments.** That was meant for a rung that joins. A model tester had the sound ahead and new pictures, and the recording [lost those](bugs/late_period_drops_new_pictures.md).
 - **A successor needs no rule.** It took the source's period for the players' earlier one, whose last segment it has, and listed all of it again. One seed in 1,200 showed that.
 
 ## A growing segment that is never finished

@@ -191,6 +191,27 @@ class LiveTimelineTest {
                 .containsExactly(seen().periods().getFirst().getAttribute("id"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"init.mp4, 100008", "other.mp4, 100004"})
+    void aLatePeriodBeginsAfterTheSoundThatPlayersHaveOnlyIfItsPicturesGoOnToo(String map, long startS)
+            throws Exception {
+        serve(() -> {
+            long untilS = nowMs / 2000 * 2;
+            String first = set("audio", runs(99_996, untilS > 100_008 ? 100_004 : untilS, s -> s))
+                    + set("video", runs(99_996, Math.min(untilS, 100_004), s -> s));
+            String rest = runs(100_004, untilS, s -> s)
+                    .replace("<SegmentTemplate", "<SegmentTemplate presentationTimeOffset='100004'");
+            String second = period("two", set("audio", rest) + set("video", rest.replace("init.mp4", map)));
+            return mpd(period("one", first) + (untilS > 100_008 ? second.replace("PT0S", "PT100004S") : ""));
+        });
+        start("a", false);
+        pass(11);
+
+        assertThat(played("video"))
+                .containsSequence("/a/video-100004.m4s", "/a/video-100006.m4s", "/a/video-100008.m4s");
+        assertThat(SeenMpd.millis(seen().periods().getLast(), "start")).isEqualTo(1000 * startS);
+    }
+
     /** As a new session at an ad server has. */
     @Test
     void periodsThatComeBackUnderOtherIdsAreNotTakenAgain() throws Exception {

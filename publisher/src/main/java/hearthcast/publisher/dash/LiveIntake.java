@@ -226,12 +226,13 @@ final class LiveIntake {
         SourcePeriod source = read.part().source();
         Representation one = read.part().one();
         List<Slot> slots = read.part().slots().subList(0, read.ready().size());
-        long startMs = timeline.startMs(one, slots.getFirst());
-        if (!place(source, lane, read, startMs)) {
-            return false;
+        LivePeriod before = source.isPlaced ? null : timeline.periodBefore(source);
+        if (before != null) {
+            source.overrun = Overrun.of(before, source, one.siblings(), timeline.startMs(one.period()), title);
         }
+        source.isPlaced = true;
         Overrun overrun = source.overrun;
-        Series earlier = overrun == null ? null : Overrun.continued(overrun.period(), lane, read, startMs);
+        Series earlier = overrun == null ? null : overrun.series().get(one.key());
         int had = (int) slots.stream()
                 .takeWhile(slot -> earlier != null && slot.time() + slot.duration() / 2 < earlier.end())
                 .count();
@@ -245,13 +246,13 @@ final class LiveIntake {
             Placed placed = taken.get(i).placed;
             if (placed != null) {
                 LivePeriod.Cut cut = new LivePeriod.Cut(slot.time(), slot.duration(), placed, false);
-                if (overrun == null || timeline.middleMs(one, slot) > overrun.untilMs()) {
+                if (overrun == null || earlier == null || timeline.middleMs(one, slot) > overrun.untilMs()) {
                     LivePeriod period = timeline.carrierOf(source, one, slot);
                     Series series =
                             Objects.requireNonNullElseGet(period.series.get(one.key()), () -> open(period, lane, read));
                     period.add(series, cut);
                     series.goesOn = one.endMs(slot) < one.period().endMs() - Ladder.ALIGNMENT_MS;
-                } else if (earlier != null) {
+                } else {
                     overrun.period().add(earlier, cut);
                     earlier.goesOn = false;
                 }
@@ -280,30 +281,6 @@ final class LiveIntake {
     private void pass(LiveLane lane, Part part, int count) {
         timeline.onTaken(part.source(), part.one(), part.slots().get(count - 1));
         lane.passed += count;
-    }
-
-    /** Settles where the source's period begins for players. False if that is for another lane to tell, whose segment was growing. */
-    private boolean place(SourcePeriod source, LiveLane lane, Read read, long startMs) {
-        LivePeriod before = source.isPlaced ? null : timeline.periodBefore(source);
-        if (before != null) {
-            source.overrun = Overrun.of(before, lane, read, startMs, title.parts);
-            List<LiveLane> growing = before.series.values().stream()
-                    .filter(series -> Overrun.isGrowing(series, title.parts))
-                    .map(series -> series.lane)
-                    .toList();
-            if (source.overrun == null
-                    && !growing.contains(lane)
-                    && growing.stream().anyMatch(other -> isComing(other, source))) {
-                return false;
-            }
-        }
-        source.isPlaced = true;
-        return true;
-    }
-
-    private boolean isComing(LiveLane lane, SourcePeriod source) {
-        return !failing.contains(lane)
-                && wanted.getOrDefault(lane, List.of()).stream().anyMatch(part -> part.source() == source);
     }
 
     /** Puts them on the lane's track. A run does not start with gaps. */

@@ -1,59 +1,75 @@
 package hearthcast.publisher.dash;
 
-import hearthcast.publisher.dash.LiveLane.Read;
+import hearthcast.BadInput;
+import hearthcast.origin.format.FileRole;
 import hearthcast.publisher.dash.LivePeriod.Series;
 import hearthcast.publisher.live.LiveFiles.Placed;
-import hearthcast.publisher.parts.LiveParts;
+import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.read.Ladder;
-import hearthcast.publisher.read.PackageFiles.Content;
+import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.publisher.read.Representation;
-import hearthcast.publisher.read.Representation.Slot;
+import hearthcast.publisher.read.Representation.Address;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How far a players' period runs on into the source's next. A source may announce a period only after its first segments, which
- * players then have in the one before: by the clock, or while they grew. If the media just go on, those stay there, and the new period
- * begins after them. See journal/late-periods.md.
+ * players then have in the one before: by the clock, or while they grew. If all its media just go on, those stay there, and the new
+ * period begins after them. See journal/late-periods.md.
  *
  * @param untilMs on the players' timeline
+ * @param series by the key of each representation of the source's period, the one that it goes on from
  */
-record Overrun(LivePeriod period, long untilMs) {
-    /** Null unless players have had some of what was read in this period, whole or growing. */
-    static @Nullable Overrun of(LivePeriod period, LiveLane lane, Read read, long startMs, LiveParts parts) {
-        Series series = continued(period, lane, read, startMs);
-        if (series == null) {
-            return null;
-        }
-        int growingMs =
-                isGrowing(series, parts) ? read.ready().getFirst().segment().durationMs() : 0;
-        long untilMs = period.startMs + series.endMs() + growingMs;
-        return untilMs > startMs + Ladder.ALIGNMENT_MS ? new Overrun(period, untilMs) : null;
-    }
-
-    /** Whether a gateway may have listed the segment after its last. */
-    static boolean isGrowing(Series series, LiveParts parts) {
-
-        return series.goesOn && parts.mayHaveHadParts(series.track, series.lastSequence() + 1);
-    }
-
+record Overrun(LivePeriod period, long untilMs, Map<String, Series> series) {
     /**
-     * The lane's series, if what was read has its initialisation and its media times.
+     * Null unless players have had a segment of the source's period in this one, whole or growing, and this one can hold them all.
      *
-     * @param startMs of the first segment that was read, on the players' timeline
+     * @param startMs of the source's period, on the players' timeline
      */
-    static @Nullable Series continued(LivePeriod period, LiveLane lane, Read read, long startMs) {
-        Representation one = read.part().one();
-        Slot first = read.part().slots().getFirst();
-        return period.series.values().stream()
-                .filter(series -> series.lane == lane
-                        && series.timescale == one.timescale()
-                        && Math.abs(period.startMs + series.millis(first.time()) - startMs) <= Ladder.ALIGNMENT_MS
-                        && isSame(series.initialization, read.initialization()))
-                .findFirst()
-                .orElse(null);
+    static @Nullable Overrun of(
+            LivePeriod period, SourcePeriod source, List<Representation> all, long startMs, LiveTitle title) {
+        List<Representation> timed =
+                all.stream().filter(one -> !one.isOneFile()).toList();
+        Map<String, Series> continued = new HashMap<>();
+        long untilMs = startMs;
+        for (Representation one : timed) {
+            Series series = period.series.values().stream()
+                    .filter(earlier -> earlier.lane == source.lanes.get(one.key())
+                            && earlier.timescale == one.timescale()
+                            && Math.abs(period.startMs + earlier.millis(one.timeOffset()) - startMs)
+                                    <= Ladder.ALIGNMENT_MS)
+                    .findFirst()
+                    .orElse(null);
+            if (series == null) {
+                return null;
+            }
+            continued.put(one.key(), series);
+            long lastMs = series.cuts.getLast().duration() * 1000 / series.timescale;
+            boolean isGrowing = series.goesOn && title.parts.mayHaveHadParts(series.track, series.lastSequence() + 1);
+            long hadMs = period.startMs + series.endMs() + (isGrowing ? lastMs : 0);
+            // Sound is cut at its own frames, and so may end a little after its period.
+            untilMs = one.isPlayed() && hadMs > startMs + lastMs / 2 ? Math.max(untilMs, hadMs) : untilMs;
+        }
+        return untilMs > startMs
+                        && timed.stream().allMatch(one -> isInitializedAs(one, continued.get(one.key()), title))
+                ? new Overrun(period, untilMs, continued)
+                : null;
     }
 
-    private static boolean isSame(@Nullable Placed known, @Nullable Content read) {
-        return known == null ? read == null : read != null && !known.differsFrom(read.bytes());
+    private static boolean isInitializedAs(Representation one, @Nullable Series series, LiveTitle title) {
+        Address file = one.initialization();
+        Placed known = series == null ? null : series.initialization;
+        try {
+            return file == null || known == null
+                    ? file == null && known == null
+                    : !known.differsFrom(title.source
+                            .readAsset(one.reference(file, Kind.ASSET).as(FileRole.INITIALIZATION))
+                            .bytes());
+        } catch (BadInput | UncheckedIOException _) {
+            return false;
+        }
     }
 }
