@@ -16,6 +16,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Hoarding: how many slots one home can hold](hoarding.md)
 - [A shard's work at a region's size](region-size.md)
 - [What a decision costs](placement-speed.md)
+- [What a request costs inside the shard](shard-misses.md)
 - [Who tells a box of a viewer](porters.md)
 - [Why a shard seemed not to recover](standing-queues.md)
 - [Polls by datagram](polls-by-datagram.md)

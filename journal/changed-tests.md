@@ -406,3 +406,7 @@ Changed since, and yet to have a second reader:
 - `LostPastTest.butNotToAnEncoderThatHasFinished` is about a page that may only be out of reach, but had every keeper answer. One is now away, with the same assertions. With all answering the page is [salvaged](bugs/page_lost_after_the_end.md), and `KeptRecordingTest` requires that a shorter listing still replaces nothing.
 - `moments=14 rungs=1 parts=1 gaps=14 start@0` left the stories that hold, since the narrower oracle sees a 503 in it.
 - `LowLatencyDashTest.partsThatFollowAPlaylistAre...` is now `aGrowingSegmentIsListedOnlyIfItsPeriodGoesOn`. Its row for an MPD that borrows no parts went, since [it borrows them again](late-periods.md). `LivePartsTest.anMpdBesideItVouches...` went with the code that it tested; the stories with `cues` and `parts` take its place.
+
+`AdviceTest.aPlayerThatCannotReadAheadIsSoonBackOnTopOnceItsBoxesAre` had one seed, and failed when [the shard's draws changed](shard-misses.md). Over 60 seeds it failed 11 times before that change and 12 after, so its seed had been lucky.
+It now plays 40 starts, of which 25 must be back on top by request 12. About 32 are, give or take 2.5, so a change of the draws alone fails it once in 300; a bar of 27 would do so once in 50. Without the ceiling's fix that it guards, 1 start in 60 holds.
+**It is looser than the old one read,** which claimed every start. The late ones are held by `Jam`, whose hold is extended just after the line has come back, until an ask that waits out a random pause.
