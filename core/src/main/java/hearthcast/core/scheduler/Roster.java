@@ -142,10 +142,13 @@ final class Roster {
         touched.xor(barred());
         touched.set(0, latest.equals(table) ? 0 : size);
         table = latest;
-        touched.stream().mapToObj(this::at).filter(Objects::nonNull).forEach(box -> {
-            place(box);
-            rescore(box, nowUs);
-        });
+        for (int index = touched.nextSetBit(0); index >= 0; index = touched.nextSetBit(index + 1)) {
+            Member box = byIndex[index];
+            if (box != null) {
+                place(box);
+                rescore(box, nowUs);
+            }
+        }
     }
 
     /** The indexes of the boxes that are revoked. */
