@@ -32,7 +32,28 @@ A request touches 1.2 boxes. Flat rows would thus save 25 to 35 ns of 2,500 once
 
 ## Each change alone
 
-STEPS
+Each row adds one change to the row above. A column is one run in turns, at 60,000 a second, on a machine that others kept busy; its level is the machine's, and only steps within it count.
+
+| ns a request | Run 1 | Run 2 | Run 3 | Run 4 | Gain alone | Bytes allocated |
+|---|--:|--:|--:|--:|--:|--:|
+| `d2a98ef7` | 2,943 | 3,503 | 3,563 | 2,995 | | 163 |
+| A slow census | 2,858 | 3,246 | | | 3; 7% | 163 |
+| A home's grants by answer | 2,618 | 3,187 | | | 8; 2% | 161 |
+| A complete `LookAhead` | 2,330 | 2,895 | | | 11; 9% | 131 |
+| Draws by stretches | 2,226 | 2,466 | | | 4; 15% | 131 |
+| Relays fetched together, and emptier tables of homes | | 2,321 | 2,451 | | 6%; 5% in a further run | 135 |
+| The MAC | | 2,320 | 2,133 | 2,113; 2,039 | 0; 13%; 4% in a further run | 50 |
+
+**Together they gain 31 to 40%.** Ticks fell from 440 ns a request to 150, and the slowest hundredth of them from 1.4 ms to 0.5.
+
+The whole scheduler gains less. These are `d2a98ef7` without and with the six changes, in turn, by `bench placement --mix homes --rate 60000 --seconds 20` on six cores. No grant was wrong.
+
+| | µs a request | Outside the kernel | Undecided of 1.2 million | Heap for a box, KB |
+|---|---|---|---|---|
+| Before | 10.5; 9.8; 8.7 | 5.7; 5.9; 5.6 | 64; 17; 16 | 2.1; 2.0; 2.0 |
+| After | 8.7; 7.9; 9.0 | 4.5; 4.9; 4.9 | 11; 0; 90 | 1.9; 1.8; 1.8 |
+
+The kernel took 3.0 to 4.7 µs for the same datagrams, so the totals overlap. Only one of the six runs was held: both builds still had the stall in the directory's reports, which was found the same day.
 
 - **The census** read 160,000 boxes a second, nearly three for each request. The roster now keeps two exact sums, of usable boxes and busy slots, and the census hurries only while those differ from its own. Shards of up to 20,000 boxes count as before.
 - **A home's grants** were a list through the log, walked anew for each grant past 30. An answer's grants now lie together, at 16 bytes each where they took 32, and are walked once for each answer. Pages are used again.
@@ -45,11 +66,31 @@ STEPS
 
 The benchmark never publishes or revokes. We did both to a shard of 305,000 boxes.
 
-STALLS
+| The longest tick, ms, twice each | Before | After |
+|---|---|---|
+| Nothing | 0.5; 3.0 | 0.8; 1.2 |
+| One home is revoked | 64; 24 | 8; 3 |
+| The catalogue changes | 19; 14 | 8; 6 |
+| The table of ISPs changes | 24; 24 | Not improved |
+
+A revocation placed every box anew, and now places only those that it touches. A new plan was finished by a sort, a dozen streams and a binary search for each shelf, and is now two loops.
+A new table must hold from the next ask on, so it still walks all boxes in one tick. Done by a stream, that took 39 and 33 ms; it is a loop again, and was not timed since.
 
 ## Tried, and not kept
 
-TRIED
+All in run 4, against 2,113 and 2,039 ns, unless they say otherwise.
+
+| Option | Outcome |
+|---|---|
+| No `LookAhead` at all | 2,525. It is now worth a fifth, where earlier entries could not show that it was worth anything. |
+| A box's key kept in its record, which spares 20 of a grant's 148 rounds | 2,133 |
+| A record's cold fields set apart, for a line less | 2,069 |
+| Samples of three boxes for each that is drawn, not four | 2,045, so its cost in quality was not looked at |
+| One hashing loop for everything, with a key's halves in turn | 2,261 and 2,204 against 2,128 and 2,154 in a further run. The shared loop stays, though it writes the round out twice more. |
+| The parallel collector, to see what Shenandoah's barriers cost | About 2,100 in a run of its own, so nothing that we could see |
+| At a start, notices for the first three boxes or each stripe's first, and tips for the rest | 5% fewer datagrams in `homes-evening`, and 11% in `homes-match`. That started in 199 ms for 390, but downgraded 2,090 to 2,240 per 100,000 for 590 to 760. `homes-outage` downgraded more on all four seeds, by 1 to 7%. |
+| A cheaper MAC, or fewer | Not built. Homes of 0.7.0 check every one, so both kinds would be needed. All MACs are about 0.3 µs. |
+| Faster joins | Not built. A join with its list of shelves takes 21 µs, half of it in the holders' tables. Growing those by half, not a quarter, might spare a fifth. |
 
 ## Placement's quality
 
@@ -70,4 +111,29 @@ None of these has a shard large enough for the slow census, or a stripe long eno
 
 ## What stands in the way
 
-WAY
+The shard's Java is now flat. These are clock readings between its stages, just before the last two changes to relays and the MAC took their final form.
+
+| ns a request | |
+|---|--:|
+| Signing and writing answers and notices | 360 |
+| Drawing relays, enlisting them and naming parents | 330 |
+| Drawing holders, and fetching the boxes that were drawn | 330 |
+| Looking ahead | 280 |
+| Opening datagrams, reading asks, reviews, limits and live edges | 300 |
+| Ticks | 140 |
+| Bounding a home's grants, with its withdrawals | 120 |
+| Beats | 100 |
+
+**The kernel now costs as much as the shard.** In one profile of `50b81e76` on six busy cores, the Java threads took 7.4 µs: sends 2.5, receives 0.6, the shard's Java 3.0, and polls and the rest 1.3.
+Twice opentracker allows about 3.5 µs in all. So even a shard at its floor would miss it, unless it sent fewer datagrams.
+
+| Datagrams out, a request | | What could spare them |
+|---|--:|---|
+| Answers | 0.130 | Longer runs, which [cost rungs](placement-speed.md) |
+| **Withdrawals** | 0.10 | See below |
+| Notices | 0.09 | Two thirds are for starts, by arithmetic. Tips there cost rungs, as above. |
+| Acks | 0.05 | Boxes ask for them |
+
+**Withdrawals were a surprise.** A live viewer with sound and an index holds 18 grants, and its renewal overlaps them, so it passes [the 30](hoarding.md) that a home may have and loses six or more that are in use.
+The bound is a promise, and naming fewer relays would trade 84 s of a spare for 15 s of an old grant. If the light pools first renewed at half their life, they would be out of phase with the picture's, and a home would stay within 30.
+That is a change to homes, worth about 0.7 µs a request, and it was not built. The mix renews a home's three pools at one instant for good, where real ones drift apart, so it overstates the gain.
