@@ -53,7 +53,7 @@ The whole scheduler gains less. These are `d2a98ef7` without and with the six ch
 | Before | 10.5; 9.8; 8.7 | 5.7; 5.9; 5.6 | 64; 17; 16 | 2.1; 2.0; 2.0 |
 | After | 8.7; 7.9; 9.0 | 4.5; 4.9; 4.9 | 11; 0; 90 | 1.9; 1.8; 1.8 |
 
-The kernel took 3.0 to 4.7 µs for the same datagrams, so the totals overlap. Only one of the six runs was held: both builds still had the stall in the directory's reports, which was found the same day.
+The kernel took 3.0 to 4.7 µs for the same datagrams, so the totals overlap. Only one of the six runs was held: both builds still had a stall in the directory's reports, which is the likely cause, and is gone since.
 
 - **The census** read 160,000 boxes a second, nearly three for each request. The roster now keeps two exact sums, of usable boxes and busy slots, and the census hurries only while those differ from its own. Shards of up to 20,000 boxes count as before.
 - **A home's grants** were a list through the log, walked anew for each grant past 30. An answer's grants now lie together, at 16 bytes each where they took 32, and are walked once for each answer. Pages are used again.
