@@ -410,3 +410,6 @@ Changed since, and yet to have a second reader:
 `AdviceTest.aPlayerThatCannotReadAheadIsSoonBackOnTopOnceItsBoxesAre` had one seed, and failed when [the shard's draws changed](shard-misses.md). Over 60 seeds it failed 11 times before that change and 12 after, so its seed had been lucky.
 It now plays 40 starts, of which 25 must be back on top by request 12. About 32 are, give or take 2.5, so a change of the draws alone fails it once in 300; a bar of 27 would do so once in 50. Without the ceiling's fix that it guards, 1 start in 60 holds.
 **It is looser than the old one read,** which claimed every start. The late ones are held by `Jam`, whose hold is extended just after the line has come back, until an ask that waits out a random pause.
+- `LongPastTest.whatAnotherEncoderCannotGiveBecomesGaps` had an encoder that listed the whole past, which is [now kept](bugs/N5_unread_past_lost_at_takeover.md). Its encoder now lists ten segments, with the same assertions.
+- `SecondCopiesTest.aPublisherKnowsEachKeepersTime...` requires two clocks of each keeper.
+- `TestCluster` tells control that its cluster is new, so that ids begin at 0 without the other servers. `BlankControlTest` turns that off.

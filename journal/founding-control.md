@@ -19,6 +19,15 @@
 
 **What remains.** A blank control that runs while no other server does is a new cluster by all that it can see. It enrols by `init`'s token and keys. Its titles' ids begin between 2²⁰ and 2²², so they can meet the first cluster's only if that began at random too, or has been restored some fifteen times: with a thousand titles, in about 1 such case in 3,000. For a million homes it is 1 in 25,000. A blind restore from before the first title goes on below such ids, not above them. A cluster that 0.7.0 has already founded twice has two histories in era 0, and a backup of the first is not merged.
 
+## What high ids cost
+
+The first version of this assumed that an id is only a number. Two tables were arrays by id: the catalogue, at 4 bytes an id for each version of the directory, and each shard's holders, at 16 bytes an id for each of up to 14 cuts.
+By that count a first id of four million would have cost 16 MB a version, and a shard 72 MB, or 1 GB with slivers. Restores, which skip 65,000 to 400,000 ids, had paid a part of that all along. Both are now an `IdTable`, which has pages only where there are ids.
+Control's pages, the plan of shelves and homes' trees were sparse already.
+
+A scheduler of 0.7.0 still has the arrays, so it should not follow a founding of 0.8.0 that began at random.
+`StartIds` is proposed only in a log of format 4, which needs all three replicas upgraded.
+
 ## The log's formats
 
 `Upgrade` raises the log to the newest format that all three replicas report, and the state remembers it. Format 4 has foundings with eras, `Refound`, `StartIds` and the commands that rest on origins' copies. Entries of formats 2 and 3 replay as before.

@@ -133,12 +133,11 @@ Two origins, a late start 200 s in, and then a leap after both origins and the p
 - The publisher's work and memory [still grow a little](sealed-past.md#what-still-grows) with the event, and an MPD without a depth now never slides.
 - After a second change of start, those who joined between the two lose the past too. They get it by loading again.
 - A script that reloads a bare media playlist through a leap counts as watching, so it gets the past only at the end or after 40 s away.
-- If another encoder takes over while a late start's past is being read, the rest is left out. It was never on air.
+- If another encoder takes over while a late start's past is being read, a title with an MPD leaves the rest out. [HLS no longer does](bugs/N5_unread_past_lost_at_takeover.md).
 - What an encoder no longer lists, and only lost disks had, stays lost unless [a box has it](recall.md).
-- A lone origin whose calendar is set between an index and its successor misleads that. In DASH, two encoders' `availabilityStartTime` decide the seam.
+- In DASH, two encoders' `availabilityStartTime` decide the seam.
 - HLS encoders are taken to be equally far from the event. One that had fallen behind before it died, or whose playlist a cache held back, costs the difference. So does a rung that was read more slowly than the others.
-- A rerun mends nothing of a recording that two encoders made.
-- An ended or abandoned channel that lacks a page gives way to a running encoder, but not to a finished one, since the page may only be out of reach.
+- An ended or abandoned channel that lacks a page gives way to a running encoder, and is [salvaged](bugs/page_lost_after_the_end.md) by a finished one.
 
 ## Details, as of 0.7.0
 

@@ -65,7 +65,7 @@ From [limits.md](../docs/limits.md) as it was in 0.7.0:
 
 | Excuse | Ground |
 |---|---|
-| Watchers lose the past at a leap, if an origin was away or had restarted since the channel last moved, or a past was being joined. | publishing.md |
+| Watchers lose the past at a leap, if an origin was away or had restarted since the channel last moved, or a past was being joined. So they do if another encoder takes over from an index with promises, which no second reader has checked. | publishing.md |
 | A new programme may begin if the last index or a page was out of reach within 10 s. Newcomers may lack the past until 14 s have passed without a fault, or 44 s after a loss. The recording must have it. | publishing.md |
 | A rendition that has left the ladder gets 404, until 14 s without a fault after its return. One that hangs gets 404 only from a recording, which may lack it only if that lasts into the last 6 s, or its host shuts down. | publishing.md |
 | A listed segment whose file the encoder never had may get 404, or become a gap. | publishing.md lists a long past before it is read |

@@ -91,7 +91,7 @@ What is left is an unlisted origin that cannot reach control when it resumes. It
 ## Ids after a merge
 
 A name can lead to a lower id than an edition that it replaced. The gateway took the higher id for the later, so ffmpeg got 404 for new segments under its first edition. It now follows the name.
-Homes have no stamps, so among the editions of a programme that has itself been replaced it still takes the highest id, and may show an earlier end.
+Homes have no stamps, so a name's edition lists its predecessors in the order of their publication.
 
 ## A table of ISPs that nobody has
 

@@ -16,4 +16,4 @@
 Unless all answer with no other founding's directory, [they begin at random](../founding-control.md). That costs one question, of up to a second, and such a cluster up to half of its 8,388,608 title ids.
 Keys' epochs and versions needed nothing: the merge orders them as after a restore.
 
-**Tests.** `BlankControlTest.uploadsThatItBeginsAloneTakeNoTitlesPlace`, `aTitleThatItListsAloneTakesNoTitlesPlace` and `aHomeThatItEnrolsAloneGetsNobodysId`.
+**Tests.** `BlankControlTest.uploadsThatItBeginsAloneTakeNoTitlesPlace`, `aTitleThatItListsAloneTakesNoTitlesPlace` and `aHomeThatItEnrolsAloneGetsNobodysId`, and the script `blank_control_lists_over_a_title`.

@@ -56,6 +56,9 @@ final class Excuses {
     /** When an edition was last listed while the past was out of reach. */
     private long blindMs = Long.MIN_VALUE;
 
+    /** When one was last listed whose encoder's past may have taken the place of another's that was unread. */
+    private long replacedMs = Long.MIN_VALUE;
+
     /** The last edition whose publisher could not be sure of the numbers that players had seen. */
     private int unsureEdition = -1;
 
@@ -72,9 +75,12 @@ final class Excuses {
         }
     }
 
-    void onListed(int edition) {
+    /** @param isNewEncoder whether players have had another encoder's segments */
+    void onListed(int edition, boolean isNewEncoder) {
         long sinceMs = stage.nowMs() - PATIENCE_MS;
         blindMs = stage.origins().wasPastAwaySince(sinceMs) ? stage.nowMs() : blindMs;
+        boolean replacesPast = isNewEncoder && stage.origins().hasPromisedSince(sinceMs);
+        replacedMs = replacesPast ? stage.nowMs() : replacedMs;
         if (stage.origins().haveFailedSince(Math.min(sinceMs, stage.origins().indexedBeforeMs(edition)))
                 || mayLackPast()) {
             unsureEdition = edition;
@@ -162,7 +168,7 @@ final class Excuses {
 
     /** The same page: it joins the past when the origins return, and waits for what they have lost of its index. */
     boolean mayLackPast() {
-        return blindMs >= calmFromMs - (hasLostIndexOrPage() ? RETURN_MS : 0);
+        return Math.max(blindMs, replacedMs) >= calmFromMs - (hasLostIndexOrPage() ? RETURN_MS : 0);
     }
 
     /** publishing.md: a changed ladder is followed. */

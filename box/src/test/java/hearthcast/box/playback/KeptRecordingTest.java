@@ -91,6 +91,25 @@ class KeptRecordingTest extends ChannelStage {
         assertThat(contents()).isEqualTo(stays ? made("a", 0, 10) : made("b", 0, 1));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"#EXT-X-GAP\n#EXTINF:2,\nnone.m4s\n", "#EXTINF:2,\nslate.m4s\n"})
+    void thoughItsLastSegmentIsAGapOrAStoredSlate(String last) throws Exception {
+        cluster.onAirSinceMs = START.toEpochMilli();
+        air(10);
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        stopTheSpareAt(5);
+        spare.write("slate.m4s", "slate");
+        for (String playlist : List.of("900.m3u8", "300.m3u8")) {
+            spare.write(playlist, Files.readString(spare.folder.resolve(playlist)).replace("#EXT-X-ENDLIST", last + "#EXT-X-ENDLIST"));
+        }
+
+        publisher(spare, false);
+
+        assertThatThrownBy(() -> pass(20_000)).isInstanceOf(BadInput.class);
+        assertThat(contents()).isEqualTo(made("a", 0, 10));
+    }
+
     @Test
     void orWhileAPastWasThatHasBeenJoinedToIt() throws Exception {
         cluster.onAirByEdition.put(0, START.toEpochMilli());

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ class LongPastTest extends ChannelStage {
 
     private final LiveEnv env = new LiveEnv(() -> Instant.ofEpochMilli(1_000_000 + nowMs), Runnable::run);
     private Input.Flag[] flags = {Input.Flag.PUBLIC_URLS};
+    private volatile int from;
     private volatile int made = 100;
     private volatile String run = "s";
     private volatile String end = "";
@@ -40,10 +42,10 @@ class LongPastTest extends ChannelStage {
         cdn.script = ask -> Cdn.ok(
                 ask.name().endsWith(".ts")
                         ? Cdn.media(ask.name())
-                        : IntStream.range(0, made)
+                        : IntStream.range(from, made)
                                 .mapToObj(n -> "#EXTINF:2,\n" + run + n + ".ts\n")
                                 .collect(Collectors.joining(
-                                        "", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:EVENT\n", end)));
+                                        "", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:EVENT\n" + (from == 0 ? "" : "#EXT-X-MEDIA-SEQUENCE:" + from + "\n"), end)));
     }
 
     @Test
@@ -290,12 +292,39 @@ class LongPastTest extends ChannelStage {
     void whatAnotherEncoderCannotGiveBecomesGaps() throws Exception {
         beginToRead();
         run = "t";
+        from = 90;
 
         replacePublisher(false);
         grow(3);
 
         assertThat(cluster.text("tv/v.m3u8")).contains("#EXT-X-GAP\ns40.ts", ",\ns99.ts", ",\nt101.ts");
         assertThat(cluster.get("tv/s40.ts").statusCode()).isEqualTo(404);
+    }
+
+    /** What was read of the first encoder's opening stays, if the other began later. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 2", "true, 2"})
+    void butItsOwnPastTakesThePlaceOfOneThatWasLeftUnread(boolean standby, int first) throws Exception {
+        beginToRead();
+        grow(1);
+        assertThat(cdn.count("s40.ts")).isZero();
+        long programme = cluster.current("tv").programme();
+        run = "t";
+        from = first;
+
+        replacePublisher(standby);
+        grow(20);
+
+        String text = cluster.text("tv/v.m3u8");
+        List<String> played = new ArrayList<>();
+        for (String uri : text.lines().filter(line -> !line.startsWith("#")).toList()) {
+            played.add(cluster.text("tv/" + uri).replaceFirst("(?s).*?([st][0-9]+)\\.ts$", "$1"));
+        }
+        played.remove("s" + first); // Two encoders may both have the moment of a seam.
+        assertThat(text).doesNotContain("GAP");
+        assertThat(played)
+                .isEqualTo(IntStream.range(0, made).mapToObj(n -> (n < first ? "s" : "t") + n).toList());
+        assertThat(cluster.current("tv").programme()).isEqualTo(programme);
     }
 
     @Test

@@ -459,6 +459,28 @@ class LostPastTest extends ChannelStage {
                         .toList());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-30, 30})
+    void norDoesALoneOriginsThatIsSetMeanwhile(int byS) throws Exception {
+        cluster.clocks = () -> Map.of(0, nowMs, ~0, nowMs);
+        ScriptedEncoder next = other();
+        onAir(20);
+        running.clear();
+        nowMs -= SEGMENT_MS;
+        for (int segment = 0; segment < 30; segment++) {
+            next.segment(segment, HIGH, LOW);
+            nowMs += segment < 20 ? 0 : SEGMENT_MS;
+        }
+        cluster.clocks = () -> Map.of(0, nowMs + 1000L * byS, ~0, nowMs);
+        encoder = next;
+
+        publisher(encoder, false);
+        pass(SEGMENT_MS);
+        air(30, 32);
+
+        assertThat(played()).containsAll(moments("b", 20, 32)).doesNotContain("b 900 18");
+    }
+
     private static void listRanges(ScriptedEncoder source, String run, int count) throws IOException {
         StringBuilder file = new StringBuilder();
         StringBuilder text = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:EVENT\n");

@@ -9,24 +9,22 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalogue as a shard reads it for every ask. Ids are dense, so they index an array, and titles with equal ladders
+ * The catalogue as a shard reads it for every ask. Ids index arrays, and titles with equal ladders
  * share one, which then stays in the processor's cache.
  */
 final class ArrayCatalog implements Catalog {
     private final List<Title> titles;
-    private final @Nullable Title[] byId;
+    private final IdTable<Title> byId = new IdTable<>();
 
     ArrayCatalog(Collection<Title> unsorted) {
         titles = sharingLadders(
                 unsorted.stream().sorted(Comparator.comparingInt(Title::id)).toList());
-        int ids = titles.isEmpty() ? 0 : titles.getLast().id() + 1;
-        byId = new Title[ids];
-        titles.forEach(title -> byId[title.id()] = title);
+        titles.forEach(title -> byId.put(title.id(), title));
     }
 
     @Override
     public @Nullable Title title(int id) {
-        return id >= 0 && id < byId.length ? byId[id] : null;
+        return byId.get(id);
     }
 
     @Override

@@ -1,9 +1,11 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.IdTable;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.protocol.message.StockDecoder;
-import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which boxes hold each shelf, at about eleven bytes for a holding. It is rebuilt from what boxes say. */
@@ -18,8 +20,8 @@ final class ShelfIndex {
     private final Roster roster;
     private final Holders none = new Holders();
 
-    /** By {@link Shelf#cut} and {@link Shelf#ordinal}. Title ids count up from 0, and so do those. */
-    private final Holders[][] byShelf = new Holders[Shelf.CUTS][0];
+    /** By {@link Shelf#cut} and {@link Shelf#ordinal}. */
+    private final List<IdTable<Holders>> byShelf = Stream.generate(IdTable<Holders>::new).limit(Shelf.CUTS).toList();
 
     private boolean slivered;
 
@@ -39,9 +41,8 @@ final class ShelfIndex {
 
     Holders holders(int shelf) {
         int cut = Shelf.cut(shelf);
-        return cut < Shelf.CUTS && Shelf.ordinal(shelf) < byShelf[cut].length
-                ? byShelf[cut][Shelf.ordinal(shelf)]
-                : none;
+        Holders holders = cut < Shelf.CUTS ? byShelf.get(cut).get(Shelf.ordinal(shelf)) : null;
+        return holders == null ? none : holders;
     }
 
     /** Whether any box has ever listed a sliver. */
@@ -134,16 +135,9 @@ final class ShelfIndex {
             return;
         }
         if (holders == none) {
-
-            int ordinal = Shelf.ordinal(shelf);
             int cut = Shelf.cut(shelf);
-            int known = byShelf[cut].length;
-            if (ordinal >= known) {
-                byShelf[cut] = Arrays.copyOf(byShelf[cut], ordinal + 1 + ordinal / 8);
-                Arrays.fill(byShelf[cut], known, byShelf[cut].length, none);
-            }
             holders = new Holders();
-            byShelf[cut][ordinal] = holders;
+            byShelf.get(cut).put(Shelf.ordinal(shelf), holders);
             slivered |= cut > 0;
         }
         if (holders.isFull() && seemsStale(holders)) {

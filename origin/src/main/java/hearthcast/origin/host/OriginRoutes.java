@@ -556,7 +556,8 @@ public final class OriginRoutes {
                 List.copyOf(repair.live().lacking().keySet()),
                 isIdle.getAsBoolean(),
                 fence.runs(),
-                System.currentTimeMillis()));
+                System.currentTimeMillis(),
+                OriginWatch.unsetMs()));
     }
 
     private static int term(AdminRequest request) {

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,7 @@ public final class OriginWatch implements AutoCloseable {
      * @param idle whether it has no share of the cap, as when it is cut off from the other servers
      * @param runs see {@link Fence#runs}
      * @param calendarMs its time, or 0 from an origin of 0.6.0
+     * @param unsetMs the same had nobody set it since its start, or 0 up to 0.7.0
      */
     public record Standing(
             long lacking,
@@ -82,9 +84,10 @@ public final class OriginWatch implements AutoCloseable {
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> incomplete,
             @JsonSetter(nulls = Nulls.AS_EMPTY) boolean idle,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> runs,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) long calendarMs) {
+            @JsonSetter(nulls = Nulls.AS_EMPTY) long calendarMs,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) long unsetMs) {
         Standing(long lacking, long unshared, long relinked, boolean stuck, long writeMs) {
-            this(lacking, unshared, relinked, stuck, writeMs, true, List.of(), List.of(), false, List.of(), 0);
+            this(lacking, unshared, relinked, stuck, writeMs, true, List.of(), List.of(), false, List.of(), 0, 0);
         }
     }
 
@@ -95,6 +98,8 @@ public final class OriginWatch implements AutoCloseable {
         }
     }
 
+    private static final long FIRST_AHEAD_MS = System.currentTimeMillis() - steadyMs();
+
     private final AdminClient http;
     private final Duration callTimeout;
     private final String probePath;
@@ -102,7 +107,7 @@ public final class OriginWatch implements AutoCloseable {
     private final Supplier<List<Server>> probed;
     private final Map<Server, Standing> standings = new ConcurrentHashMap<>();
 
-    private final Map<Server, Long> aheadMs = new ConcurrentHashMap<>();
+    private final Map<Server, List<Long>> aheadMs = new ConcurrentHashMap<>();
     private final Map<Server, Rounds> silentIn = new ConcurrentHashMap<>();
     private final Map<Server, Rounds> answeredIn = new ConcurrentHashMap<>();
     private final Set<Server> doubted = ConcurrentHashMap.newKeySet();
@@ -195,9 +200,14 @@ public final class OriginWatch implements AutoCloseable {
         return standing == null ? 0 : standing.writeMs();
     }
 
-    /** The time on its calendar, as that would have gone on since it last told. */
-    public Optional<Long> calendarMs(Server origin) {
-        return Optional.ofNullable(aheadMs.get(origin)).map(ahead -> steadyMs() + ahead);
+    /** Those of its calendar and its {@link #unsetMs} that it has told, as they would have gone on since. */
+    public List<Long> clocksMs(Server origin) {
+        return aheadMs.getOrDefault(origin, List.of()).stream().map(ahead -> steadyMs() + ahead).toList();
+    }
+
+    /** What this process's calendar would show, had nobody set it since its start. */
+    static long unsetMs() {
+        return FIRST_AHEAD_MS + steadyMs();
     }
 
     private static long steadyMs() {
@@ -354,7 +364,7 @@ public final class OriginWatch implements AutoCloseable {
             // A slow answer does not show when it was made.
             if (standing.calendarMs != 0
                     && (steadyMs() - askedMs <= DOUBT_AFTER.toMillis() || !aheadMs.containsKey(origin))) {
-                aheadMs.put(origin, standing.calendarMs - steadyMs());
+                aheadMs.put(origin, Stream.of(standing.calendarMs, standing.unsetMs).filter(ms -> ms != 0).map(ms -> ms - steadyMs()).toList());
             }
             standings.put(origin, standing);
             heard.add(origin);

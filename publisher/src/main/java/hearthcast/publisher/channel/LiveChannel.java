@@ -156,6 +156,11 @@ public final class LiveChannel {
 
     private boolean adopted;
     private boolean leaps;
+
+    /** Whether it leaps for its encoder's {@linkplain LiveStream#hasFullerPast fuller past}. That needs control, so it tries once an edition. */
+    private boolean replacesPast;
+
+    private int replacedPastOf = -1;
     private @Nullable Spare spare;
     private boolean sawItRun;
     private int endedId = -1;
@@ -664,6 +669,7 @@ public final class LiveChannel {
         begun = false;
         adopted = false;
         leaps = false;
+        replacesPast = false;
         spare = null;
     }
 
@@ -756,6 +762,13 @@ public final class LiveChannel {
                     && destination.fence().haveKeepersCrashed(watched.id())) {
                 return; // If the other publisher is alive, it can go on with the past.
             }
+            if (replacedPastOf != watched.id() && fresh == null && stream.hasFullerPast()) {
+                replacedPastOf = watched.id();
+                replacesPast = true;
+                leaps = true;
+                adopted = false;
+                return;
+            }
             rivals.beforeClaim(watched.id());
             Claim claim = fresh == null && !leaps ? destination.fence().claim(watched.id()) : null;
             if (claim == null && fresh == null) {
@@ -767,7 +780,7 @@ public final class LiveChannel {
                 state = State.PUBLISHING;
                 stream.poll(destination, nowMs, () -> mayEnd(nowMs));
             } else if (fresh != null && nowMs - fresh.askedMs <= SPARE_LASTS_MS) {
-                notices.accept(notice + " in a new edition, since an origin is out of reach or has restarted");
+                notices.accept(notice + " in a new edition, since " + (replacesPast ? "its encoder has more of the past" : "an origin is out of reach or has restarted"));
                 list(stream, stream.moveTo(fresh.id), fresh.after, groundOfTakeover(), nowMs);
             } else {
                 onMoved(nowMs);
@@ -837,10 +850,10 @@ public final class LiveChannel {
             return false;
         }
         leaps |= stored == null;
-        stream = newStream().awaiting(leaps ? Prologue.ifBehind(index, watched.id(), destination.fence()) : null);
+        stream = newStream().awaiting(leaps ? Prologue.ofLeap(index, watched.id(), replacesPast, destination.fence()) : null);
         long ageMs = IndexAge.missedMs(index, destination.store().clocks(watched.id()), env.calendar());
         Leap leap = leaps
-                ? new Leap(env.calendar(), index, ageMs, stored == null && isPastLost(index, watched.id()))
+                ? new Leap(env.calendar(), index, ageMs, replacesPast || (stored == null && isPastLost(index, watched.id())))
                 : null;
         stream.adopt(
                 destination, watched, new Adoption(index, ageMs, env.calendar().millis(), leap), newest, nowMs);

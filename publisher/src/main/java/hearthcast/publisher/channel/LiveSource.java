@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveSource {
     private static final String VARIANT = "#EXT-X-STREAM-INF:";
+
+    /** So many of the last files are asked for their dates, and about as many of the rest. */
+    private static final int DATED_FILES = 32;
 
     private final LiveTitle title;
     private final List<Watched> tops;
@@ -162,13 +166,23 @@ final class LiveSource {
         return manifests.values().stream().flatMap(LiveManifest::files);
     }
 
-    /** The date of the last segment that it lists, or 0 if the source does not tell. */
+    /**
+     * When it stopped: the latest date in a sample of its segments, or 0 if the source does not tell. The last alone would not do: a gap
+     * has no file, and a slate or subtitles may have been stored long before.
+     */
     long lastWrittenMs() {
+        List<Reference> segments = files().filter(file -> file.kind() == Reference.Kind.SEGMENT).toList();
+        int step = Math.max(1, segments.size() / DATED_FILES);
+        return IntStream.range(0, segments.size())
+                .filter(at -> at % step == 0 || at >= segments.size() - DATED_FILES)
+                .mapToLong(at -> modifiedMs(segments.get(at)))
+                .max()
+                .orElse(0);
+    }
+
+    private long modifiedMs(Reference file) {
         try {
-            return files().filter(file -> file.kind() == Reference.Kind.SEGMENT)
-                    .reduce((_, later) -> later)
-                    .map(file -> title.source.stat(file).modifiedMs())
-                    .orElse(0L);
+            return title.source.stat(file).modifiedMs();
         } catch (BadInput | UncheckedIOException _) {
             return 0;
         }

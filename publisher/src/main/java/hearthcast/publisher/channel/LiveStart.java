@@ -52,6 +52,9 @@ final class LiveStart {
     private LiveStream stream;
     private @Nullable Running running;
     private boolean leaps;
+    /** Whether it leaps for its encoder's {@linkplain LiveStream#hasFullerPast fuller past}. */
+    private boolean replacesPast;
+
     private boolean hasSoughtRecording;
     private @Nullable Recording recording;
     /** Why not all is known of what the recording has. */
@@ -337,6 +340,12 @@ final class LiveStart {
     }
 
     private @Nullable Title carryOn(Running from, long nowMs) throws IOException {
+        if (!replacesPast && stream.hasFullerPast()) {
+            gate.check(ground());
+            replacesPast = true;
+            leaps = true;
+            return adopt(from, nowMs);
+        }
         Predecessor after = leaps ? new Predecessor(from.title.id()) : ifNumbersAreFree(from);
         if (after == null) {
             gate.check(ground());
@@ -351,6 +360,7 @@ final class LiveStart {
     /** The channel is no longer as it was found. */
     private void startOver() {
         running = null;
+        replacesPast = false;
         hasSoughtRecording = false;
         hasRun = false;
         otherEvent = -1;
@@ -413,12 +423,12 @@ final class LiveStart {
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {
         long missedMs = IndexAge.missedMs(from.index, destination.store().clocks(from.title.id()), calendar);
         stream = streams.get()
-                .awaiting(leaps ? Prologue.ifBehind(from.index, from.title.id(), destination.fence()) : null);
+                .awaiting(leaps ? Prologue.ofLeap(from.index, from.title.id(), replacesPast, destination.fence()) : null);
         Adoption adoption = new Adoption(
                 from.index,
                 missedMs,
                 calendar.millis(),
-                leaps ? new Leap(calendar, from.index, missedMs, false) : null);
+                leaps ? new Leap(calendar, from.index, missedMs, replacesPast) : null);
         stream.adopt(destination, from.title, adoption, from.newest, nowMs);
         stream.returnToEdge();
         return null;

@@ -463,6 +463,18 @@ public final class LiveStream {
                 && (!index.pages().isEmpty() || hasLongPast(index, 2 * LiveChannel.RETURN_MS));
     }
 
+    /**
+     * Call once it has taken a segment after the index that it adopted. Whether that has promised a past which its encoder did not make,
+     * while this one lists more than was read. A leap to all of its listing then keeps those moments.
+     */
+    boolean hasFullerPast() {
+        TitleIndex adopted = lastIndex();
+        return !adopted.promising().isEmpty()
+                && !hasMpd()
+                && !source.continuesAdopted()
+                && source.files().count() > adopted.files().values().stream().mapToLong(List::size).sum();
+    }
+
     /** Whether players get an MPD of it. */
     boolean hasMpd() {
         return lastIndex().playlists().values().stream().anyMatch(TitleIndex::isMpd);

@@ -47,8 +47,15 @@ record Prologue(
         this(edition, kind, null, null);
     }
 
-    /** For a publisher that leaps from this index. Null if nothing worth having can be hidden. */
-    static @Nullable Prologue ifBehind(TitleIndex index, int edition, EditionFence fence) {
+    /**
+     * For a publisher that leaps from this index. Null if nothing worth having can be hidden.
+     *
+     * @param dropsPast whether its encoder's listing takes the place of that index's, which may have more
+     */
+    static @Nullable Prologue ofLeap(TitleIndex index, int edition, boolean dropsPast, EditionFence fence) {
+        if (dropsPast) {
+            return new Prologue(edition, Kind.STOOD_BY_FOR);
+        }
         return LiveStream.hasLongPast(index, 2 * LiveChannel.RETURN_MS) && !isInReach(edition, fence)
                 ? new Prologue(edition, Kind.READ_IN_PART)
                 : null;
@@ -62,7 +69,7 @@ record Prologue(
         if (later == null || earlier == null) {
             return later == null ? earlier : later;
         }
-        return earlier.isWholePast() ? new Prologue(earlier.edition, earlier.kind, earlier.beginning, later) : later;
+        return earlier.isWholePast() && !later.isWholePast() ? new Prologue(earlier.edition, earlier.kind, earlier.beginning, later) : later;
     }
 
     boolean isWholePast() {

@@ -108,7 +108,10 @@ public interface EditionStore {
         return stock(title).stream().collect(Collectors.toMap(SegmentKey::track, key -> key, Math::max));
     }
 
-    /** By its place in the cluster, the time on the calendar of each keeper of a live edition that has ever told it. */
+    /**
+     * By its place in the cluster, the time on the calendar of each keeper of a live edition that has ever told it. Under that place's
+     * complement is its time had nobody set it since its start, which outvotes a calendar that was.
+     */
     Map<Integer, Long> clocks(int title) throws IOException;
 
     /** A stored segment's content. */

@@ -90,11 +90,11 @@ class SecondCopiesTest {
             try (OriginClient publisher = origins.publisher()) {
                 eventually(
                         "both have told it",
-                        () -> publisher.clocks(origins.edition()).size() == 2);
+                        () -> publisher.clocks(origins.edition()).size() == 4);
                 origins.stop(1);
 
                 assertThat(publisher.clocks(origins.edition()))
-                        .containsOnlyKeys(0, 1)
+                        .containsOnlyKeys(0, 1, ~0, ~1)
                         .allSatisfy((_, ms) -> assertThat(ms).isBetween(beforeMs, System.currentTimeMillis() + 2));
             }
         }

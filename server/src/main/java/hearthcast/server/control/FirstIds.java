@@ -48,7 +48,7 @@ final class FirstIds implements AutoCloseable {
     void prepare(Command command) throws IOException, InterruptedException {
         ControlState state = log.state();
         View view = state.view();
-        if (view == null || !Eras.isAsFounded(view.settings())) {
+        if (view == null || state.format() < ControlEntry.FORMAT || !Eras.isAsFounded(view.settings())) {
             return;
         }
         if ((command instanceof Command.Begin || command instanceof Command.Allocate) && !areTitlesPlaced) {
