@@ -25,6 +25,8 @@ The first version of this assumed that an id is only a number. Two tables were a
 By that count a first id of four million would have cost 16 MB a version, and a shard 72 MB, or 1 GB with slivers. Restores, which skip 65,000 to 400,000 ids, had paid a part of that all along. Both are now an `IdTable`, which has pages only where there are ids.
 Control's pages, the plan of shelves and homes' trees were sparse already.
 
+On real processes, once, with a title of id 4,106,736: each scheduler had 22 MB in use after a collection, control 29, and boxes on a heap of 48 MB had 10. Boxes copied the title, a home of 0.7.0 played it from them, and `status` passed. The arrays were not measured.
+
 A scheduler of 0.7.0 still has the arrays, so it should not follow a founding of 0.8.0 that began at random.
 `StartIds` is proposed only in a log of format 4, which needs all three replicas upgraded.
 

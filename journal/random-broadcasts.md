@@ -69,10 +69,10 @@ From [limits.md](../docs/limits.md) as it was in 0.7.0:
 | A new programme may begin if the last index or a page was out of reach within 10 s. Newcomers may lack the past until 14 s have passed without a fault, or 44 s after a loss. The recording must have it. | publishing.md |
 | A rendition that has left the ladder gets 404, until 14 s without a fault after its return. One that hangs gets 404 only from a recording, which may lack it only if that lasts into the last 6 s, or its host shuts down. | publishing.md |
 | A listed segment whose file the encoder never had may get 404, or become a gap. | publishing.md lists a long past before it is read |
-| A sliding HLS window that goes on at a later number needs no seam, if its segments have no timestamps. | Real ones have; most drawn ones do not |
+| A sliding HLS window that goes on at a later number needs no seam, if its segments have no timestamps. Nor does an event's rendition that restarts alone by the clock. | Real ones have; most drawn ones do not |
 | An ad that goes on needs no seam, whichever airing or encoder its next segment is from. | The bytes are the same |
 | One encoder's segment is not owed if the next moment that was given is the other's, and was made before this one's publisher began. | It was the other's turn |
-| 503 needs a cause within 10 s: a fault of the home or of origins, or an index that promises files. A request for what is still being made may also fail after a fault of the source. A publisher may exit while it is starting. | players.md, publishing.md, low-latency.md |
+| 503 needs a cause within 10 s: a fault of the home or of origins, an index that promises files, or for a new rendition an outage of control. A request for what is still being made may also fail after a fault of the source. A publisher may exit while it is starting. | players.md, publishing.md, low-latency.md |
 | `liveOrder` may list an absent key while a playlist has promised segments. | library.md, since 0.8.0 |
 
 A sliding window's segments from before a publisher began are owed like any others. That showed [a standby's loss](bugs/standby_skips_short_window.md) at once.

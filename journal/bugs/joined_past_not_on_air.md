@@ -6,6 +6,6 @@
 
 **Cause.** The time on air was that of the last programme alone.
 
-**Fix.** It is that of the first programme whose segments the recording has.
+**Fix.** It is that of the first programme whose segments the recording has. Random broadcasts showed the same for a publisher that started late (seed 4408), so it also reaches back by the length of the playlists. An MPD's length is not counted.
 
 **Test.** `KeptRecordingTest.orWhileAPastWasThatHasBeenJoinedToIt`.

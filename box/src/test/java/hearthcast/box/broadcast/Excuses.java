@@ -2,6 +2,7 @@ package hearthcast.box.broadcast;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import hearthcast.box.broadcast.Incident.How;
 import hearthcast.box.broadcast.Incident.Kind;
 import hearthcast.box.broadcast.StagedOrigins.Loss;
 import hearthcast.client.index.TrackLayout;
@@ -188,6 +189,11 @@ final class Excuses {
         return stage.origins().hasPromisedSince(stage.nowMs() - PATIENCE_MS);
     }
 
+    /** publishing.md: an outage of control delays a new rendition. */
+    boolean mayBeUnlisted(Shot shot) {
+        return shot != null && mayHaveLeftLadder(shot.rendition) && isRecent(PATIENCE_MS, Kind.CONTROL);
+    }
+
     /** low-latency.md: a request for what is still being made fails if that does not come. */
     boolean mayAwaitInVain() {
         return story.has(Trait.PARTS) && isRecent(PATIENCE_MS, SOURCE_FAULTS);
@@ -217,9 +223,15 @@ final class Excuses {
         return before.run != after.run
                 && before.encoder.equals(after.encoder)
                 && after.number > before.number
-                && !story.has(Trait.EVENT)
+                && (!story.has(Trait.EVENT) || looksLikeAbsence(after))
                 && !story.has(Trait.DASH)
                 && !hasTimestamps;
+    }
+
+    /** A rendition that restarts alone, with the numbers that it would have reached, lists just what one does that was away. */
+    private boolean looksLikeAbsence(Shot shot) {
+        return story.all(Kind.RESTART)
+                .anyMatch(one -> one.is(How.CLOCKED) && one.namesRendition() && one.concerns(shot.rendition));
     }
 
     /** An ad that goes on needs no seam, whichever airing or encoder each segment is from. */

@@ -2,11 +2,13 @@ package hearthcast.box.broadcast;
 
 import hearthcast.BadInput;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.common.process.Ambient;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.upload.EditionCatalogue;
 import hearthcast.server.control.Predecessor;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** {@link StagedControl} as one publisher reaches it. */
@@ -83,6 +85,15 @@ final class StagedCatalogue implements EditionCatalogue {
     }
 
     @Override
+    public long onAirSinceMs(String name, Set<Integer> editions) throws IOException {
+        return editionsOf(name).stream()
+                .filter(edition -> editions.contains(edition.id()))
+                .mapToLong(edition -> control.onAirMs.get(edition.programme()))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    @Override
     public void list(Title title) throws IOException {
         list(title, null);
     }
@@ -92,6 +103,7 @@ final class StagedCatalogue implements EditionCatalogue {
         requireNoRemoval();
         Title before = control.current();
         control.list(title, after);
+        control.onAirMs.putIfAbsent(title.programme(), Ambient.here().now().toEpochMilli());
         onListed.accept(before, title);
     }
 

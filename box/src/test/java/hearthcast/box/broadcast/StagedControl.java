@@ -26,6 +26,9 @@ final class StagedControl {
     /** When each edition's end was noted, and when the name was unpublished. */
     private final Map<Integer, Long> endsMs = new HashMap<>();
 
+    /** By programme, when it was first listed. */
+    final Map<Long, Long> onAirMs = new HashMap<>();
+
     private final NavigableSet<Long> removalsMs = new TreeSet<>();
     private int nextId;
 

@@ -210,7 +210,7 @@ final class ViewerRules {
     /** @param mayWait whether such a request can be for what is not whole yet */
     private boolean mayBeRefused(Answer answer, Shot shot, boolean mayWait) {
         boolean hasCause = excuses.mayBeLostWithDisks(shot)
-                || (role != Role.LAST_INSPECTOR && excuses.mayBeUnread())
+                || (role != Role.LAST_INSPECTOR && (excuses.mayBeUnread() || excuses.mayBeUnlisted(shot)))
                 || (isInHome() && (excuses.maySupplyFail() || (mayWait && excuses.mayAwaitInVain())));
         return (answer.status() == 503 || answer.equals(Answer.DROPPED)) && hasCause;
     }

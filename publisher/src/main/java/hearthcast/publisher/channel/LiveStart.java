@@ -200,9 +200,11 @@ final class LiveStart {
         return ranBeside;
     }
 
+    /** A publisher that started late has also recorded the time before it. */
     private long onAirSinceMs(Recording last) throws IOException {
         String noted = last.index().notes().get(ON_AIR_NOTE);
-        return noted != null ? Long.parseLong(noted) : destination.catalogue().onAirSinceMs(name, last.editions());
+        long listedMs = noted != null ? Long.parseLong(noted) : destination.catalogue().onAirSinceMs(name, last.editions());
+        return Math.min(listedMs, last.index().writtenMs() - LiveStream.longestPlaylistMs(last.index()));
     }
 
     private Restoration restore(Recording last, long nowMs) throws IOException {

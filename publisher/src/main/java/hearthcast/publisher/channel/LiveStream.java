@@ -538,10 +538,11 @@ public final class LiveStream {
         if (dirty && last != null && isReshaped(lastIndex())) {
             throw new Reshaped();
         }
-        ended = isEndDue(destination, nowMs) && mayEnd.getAsBoolean();
+        boolean awaitsControl = hasUnlistedTrack();
+        ended = !awaitsControl && isEndDue(destination, nowMs) && mayEnd.getAsBoolean();
         // Standbys would take a publisher that holds its end back for dead, and then each other.
         boolean showsLife = source.hasEnded()
-                && mending.isBusy()
+                && (mending.isBusy() || awaitsControl)
                 && nowMs - indexedAtMs >= (long) LIFE_SIGN_SEGMENTS * source.segmentMs();
         if (mending.pollNeedsIndex() || showsLife) {
             dirty = true;
@@ -572,6 +573,12 @@ public final class LiveStream {
             trim(destination);
         }
         return !ended;
+    }
+
+    /** Homes refuse its segments until control has it, and after the end nobody would tell control. */
+    private boolean hasUnlistedTrack() {
+        int listed = listing().title().tracks().size();
+        return isListed && tracks().stream().anyMatch(track -> track.track() >= listed && track.hasHadSegments());
     }
 
     /** A listed edition is audited once more first. One that carries a programme on cannot be until it is listed. */

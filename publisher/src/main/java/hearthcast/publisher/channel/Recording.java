@@ -43,6 +43,11 @@ final class Recording {
     /** Without those that are only kept for players who are behind. */
     private final Set<Mark> listed = new HashSet<>();
 
+    /** The same by format, since a playlist and an MPD over the same files may each have some that the other lacks. */
+    private final Set<Mark> inPlaylists = new HashSet<>();
+
+    private final Set<Mark> inMpds = new HashSet<>();
+
     /** Without sound and subtitles, in which two events may be equally silent. */
     private final Set<Mark> pictures = new HashSet<>();
 
@@ -105,7 +110,7 @@ final class Recording {
             }
             boolean isOfMpd = entry.getKey().startsWith(TrackLayout.LIVE_MPD_FOLDER)
                     && !entry.getKey().endsWith(TrackLayout.LIVE_MPD_INITIALIZATION);
-            noteAside(file, isOfMpd ? Map.of(0L, Reference.WHOLE) : segments.getOrDefault(entry.getKey(), Map.of()));
+            noteAside(entry.getKey(), file, isOfMpd ? Map.of(0L, Reference.WHOLE) : segments.getOrDefault(entry.getKey(), Map.of()));
             List<Piece> media =
                     file.stream().filter(piece -> isMedia(piece.track())).toList();
             for (Piece piece : media) {
@@ -118,7 +123,7 @@ final class Recording {
                     pictures.add(mark);
                 }
                 if (named.contains(entry.getKey()) || entry.getKey().startsWith(TrackLayout.LIVE_MPD_FOLDER)) {
-                    listed.add(mark);
+                    list(mark, entry.getKey());
                 }
 
                 if ((top == Track.NONE || piece.track() == top) && SegmentKey.title(piece.key(edition)) >= firstOwn) {
@@ -143,7 +148,7 @@ final class Recording {
      *
      * @param lengths of the file's segments, by offset
      */
-    private void noteAside(List<Piece> file, Map<Long, Long> lengths) {
+    private void noteAside(String name, List<Piece> file, Map<Long, Long> lengths) {
         for (Piece piece : file) {
             Long stated = lengths.get(piece.offset());
             if (stated != null && piece.track() == TrackLayout.ASSET_TRACK) {
@@ -151,10 +156,15 @@ final class Recording {
                 Mark mark = length == piece.length() ? Mark.of(piece) : new Mark(length, Piece.UNCHECKED);
                 keys.add(piece.key(edition));
                 marks.add(mark);
-                listed.add(mark);
+                list(mark, name);
                 pictures.add(mark);
             }
         }
+    }
+
+    private void list(Mark mark, String name) {
+        listed.add(mark);
+        (name.startsWith(TrackLayout.LIVE_MPD_FOLDER) ? inMpds : inPlaylists).add(mark);
     }
 
     int edition() {
@@ -224,14 +234,19 @@ final class Recording {
 
     /** Whether the other has all that this one lists, with the same keys and maps. */
     boolean isPartOf(Recording other) {
-        Set<Mark> theirs = new HashSet<>(other.listed);
-        other.listed.forEach(mark -> theirs.add(new Mark(mark.length, Piece.UNCHECKED)));
-        return theirs.containsAll(listed)
+        return areAmong(inPlaylists, other.inPlaylists)
+                && areAmong(inMpds, other.inMpds)
                 && other.initializations.containsAll(initializations)
                 && playedWith.entrySet().stream()
                         .allMatch(one -> other.playedWith
                                 .getOrDefault(one.getKey(), one.getValue())
                                 .containsAll(one.getValue()));
+    }
+
+    private static boolean areAmong(Set<Mark> some, Set<Mark> others) {
+        Set<Mark> theirs = new HashSet<>(others);
+        others.forEach(mark -> theirs.add(new Mark(mark.length, Piece.UNCHECKED)));
+        return theirs.containsAll(some);
     }
 
     private void noteKeysAndMaps(Playlist playlist) {
