@@ -2,6 +2,10 @@
 
 The [README](../README.md#known-issues) gives each of these one short line, and links to its test. What cannot be fixed is [in the manual](../docs/limits.md#what-cannot-be-fixed).
 
+## A recording lacks some of its event
+
+- An event that changes between a ladder and a lone playlist [can lose](bugs/reshaped_event_loses_its_past.md#what-a-model-tester-of-this-fix-found) its separate sound, an untyped past of under a minute, or a lone run of under a minute.
+
 ## Requests are dropped, late, or refused without need
 
 - Of the last 322 simulated fleets, 21 refused more than need be, by up to 6% of requests. Earlier builds refused up to 40%, where caches are empty and boxes are slower than the lowest rung. Half of those with one rung and a live channel do. Many with room for the top rung downgrade too much.

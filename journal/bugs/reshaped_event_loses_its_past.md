@@ -14,3 +14,12 @@
 A ladder with separate sound leaves a lone playlist only its pictures, since one playlist cannot name both.
 
 **Test.** `KeptRecordingTest.anEventKeepsItsPastAsALonePlaylistBecomesALadderOrTheReverse`, for each kind of publisher.
+
+## What a model tester of this fix found
+
+It showed five more on real processes, all of which 0.7.0 has too. `ReshapedEventTest` has one test for each.
+
+- **Fixed:** the joined past slid out again if the new shape's window slides. The join took the playlist's type from the later programme, and now keeps `EVENT`. That goes for any past that is joined.
+- **Open:** an event that does not say `EVENT` loses a past of under a minute. `isReshaped` and the join should go by the run's note that it has never slid.
+- **Open:** a lone playlist is taken for a slate for 60 s. So a ladder that ends and returns as one is ended, and a shorter lone run is never published. A slate that follows a real end looks the same, so a rule needs more evidence than growth.
+- **Open:** separate sound is left out. The recording could stay a ladder of one variant, whose later part has its own sound.

@@ -225,7 +225,8 @@ final class Feed {
     }
 
     private void giveBytes(Shot shot) {
-        String content = shot.isAd ? "ad " + name + " " + shot.serial : isShared() ? "sound " + moment + "." : shot.label;
+        String content =
+                shot.isAd ? "ad " + name + " " + shot.serial : isShared() ? "sound " + moment + "." : shot.label;
         int keys = story.inHls(Trait.KEYS);
         shot.bytes = content;
         if (name.equals("su")) {

@@ -77,7 +77,8 @@ final class ProgrammeRules {
         if (before != null && before.id() == title.id()) {
             return;
         }
-        excuses.onListed(title.id(), occasions.getLast().allGiven().stream().anyMatch(shot -> !shot.encoder.equals(encoder.id)));
+        excuses.onListed(
+                title.id(), occasions.getLast().allGiven().stream().anyMatch(shot -> !shot.encoder.equals(encoder.id)));
         boolean isNew = before == null || before.programme() != title.programme();
         stage.log("edition " + title.id() + (isNew ? ", a new programme" : ""));
         if (before == null && processStartMs < unpublishedMs) {

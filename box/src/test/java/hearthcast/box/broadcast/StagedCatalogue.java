@@ -1,8 +1,8 @@
 package hearthcast.box.broadcast;
 
 import hearthcast.BadInput;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.common.process.Ambient;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.upload.EditionCatalogue;
 import hearthcast.server.control.Predecessor;

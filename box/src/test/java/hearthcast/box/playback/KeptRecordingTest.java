@@ -101,7 +101,10 @@ class KeptRecordingTest extends ChannelStage {
         stopTheSpareAt(5);
         spare.write("slate.m4s", "slate");
         for (String playlist : List.of("900.m3u8", "300.m3u8")) {
-            spare.write(playlist, Files.readString(spare.folder.resolve(playlist)).replace("#EXT-X-ENDLIST", last + "#EXT-X-ENDLIST"));
+            spare.write(
+                    playlist,
+                    Files.readString(spare.folder.resolve(playlist))
+                            .replace("#EXT-X-ENDLIST", last + "#EXT-X-ENDLIST"));
         }
 
         publisher(spare, false);

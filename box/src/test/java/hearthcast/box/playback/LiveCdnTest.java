@@ -18,9 +18,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -245,12 +245,15 @@ class LiveCdnTest extends CdnStage {
     @ValueSource(ints = {50, 500, 2000, 2050})
     void aFinishedLadderGetsNoGapsFromASourceThatFailsForASecond(int afterMs) throws Exception {
         cdn.script = ask -> switch (ask.name()) {
-            case "top.m3u8" -> ok("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=2000\nhi.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nlo.m3u8\n");
+            case "top.m3u8" ->
+                ok("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=2000\nhi.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nlo.m3u8\n");
             case String name when nowMs > START_MS + afterMs && nowMs <= START_MS + afterMs + 1000 -> status(503);
             case "hi.m3u8", "lo.m3u8" -> {
                 boolean isOver = nowMs >= START_MS + afterMs;
-                yield ok(IntStream.range(0, isOver ? 12 : 2).mapToObj(n -> "#EXTINF:2,\n" + ask.name().substring(0, 2) + "-" + n + ".ts\n")
-.collect(Collectors.joining("", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n", isOver ? "#EXT-X-ENDLIST\n" : "")));
+                yield ok(IntStream.range(0, isOver ? 12 : 2)
+                        .mapToObj(n -> "#EXTINF:2,\n" + ask.name().substring(0, 2) + "-" + n + ".ts\n")
+                        .collect(Collectors.joining(
+                                "", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n", isOver ? "#EXT-X-ENDLIST\n" : "")));
             }
             default -> segment(ask);
         };
@@ -258,7 +261,8 @@ class LiveCdnTest extends CdnStage {
         run(30);
 
         assertThat(index().hasEnded()).isTrue();
-        assertThat(List.of(track(0), track(1))).allSatisfy(rung -> assertThat(rung).hasSize(12).doesNotContain("\0"));
+        assertThat(List.of(track(0), track(1)))
+                .allSatisfy(rung -> assertThat(rung).hasSize(12).doesNotContain("\0"));
     }
 
     @Test

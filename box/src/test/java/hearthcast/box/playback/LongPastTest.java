@@ -45,7 +45,10 @@ class LongPastTest extends ChannelStage {
                         : IntStream.range(from, made)
                                 .mapToObj(n -> "#EXTINF:2,\n" + run + n + ".ts\n")
                                 .collect(Collectors.joining(
-                                        "", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:EVENT\n" + (from == 0 ? "" : "#EXT-X-MEDIA-SEQUENCE:" + from + "\n"), end)));
+                                        "",
+                                        "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:EVENT\n"
+                                                + (from == 0 ? "" : "#EXT-X-MEDIA-SEQUENCE:" + from + "\n"),
+                                        end)));
     }
 
     @Test
@@ -323,7 +326,9 @@ class LongPastTest extends ChannelStage {
         played.remove("s" + first); // Two encoders may both have the moment of a seam.
         assertThat(text).doesNotContain("GAP");
         assertThat(played)
-                .isEqualTo(IntStream.range(0, made).mapToObj(n -> (n < first ? "s" : "t") + n).toList());
+                .isEqualTo(IntStream.range(0, made)
+                        .mapToObj(n -> (n < first ? "s" : "t") + n)
+                        .toList());
         assertThat(cluster.current("tv").programme()).isEqualTo(programme);
     }
 

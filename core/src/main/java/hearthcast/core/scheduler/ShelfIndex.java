@@ -21,7 +21,8 @@ final class ShelfIndex {
     private final Holders none = new Holders();
 
     /** By {@link Shelf#cut} and {@link Shelf#ordinal}. */
-    private final List<IdTable<Holders>> byShelf = Stream.generate(IdTable<Holders>::new).limit(Shelf.CUTS).toList();
+    private final List<IdTable<Holders>> byShelf =
+            Stream.generate(IdTable<Holders>::new).limit(Shelf.CUTS).toList();
 
     private boolean slivered;
 

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -202,7 +201,9 @@ public final class OriginWatch implements AutoCloseable {
 
     /** Those of its calendar and its {@link #unsetMs} that it has told, as they would have gone on since. */
     public List<Long> clocksMs(Server origin) {
-        return aheadMs.getOrDefault(origin, List.of()).stream().map(ahead -> steadyMs() + ahead).toList();
+        return aheadMs.getOrDefault(origin, List.of()).stream()
+                .map(ahead -> steadyMs() + ahead)
+                .toList();
     }
 
     /** What this process's calendar would show, had nobody set it since its start. */
@@ -364,7 +365,12 @@ public final class OriginWatch implements AutoCloseable {
             // A slow answer does not show when it was made.
             if (standing.calendarMs != 0
                     && (steadyMs() - askedMs <= DOUBT_AFTER.toMillis() || !aheadMs.containsKey(origin))) {
-                aheadMs.put(origin, Stream.of(standing.calendarMs, standing.unsetMs).filter(ms -> ms != 0).map(ms -> ms - steadyMs()).toList());
+                aheadMs.put(
+                        origin,
+                        Stream.of(standing.calendarMs, standing.unsetMs)
+                                .filter(ms -> ms != 0)
+                                .map(ms -> ms - steadyMs())
+                                .toList());
             }
             standings.put(origin, standing);
             heard.add(origin);

@@ -780,7 +780,10 @@ public final class LiveChannel {
                 state = State.PUBLISHING;
                 stream.poll(destination, nowMs, () -> mayEnd(nowMs));
             } else if (fresh != null && nowMs - fresh.askedMs <= SPARE_LASTS_MS) {
-                notices.accept(notice + " in a new edition, since " + (replacesPast ? "its encoder has more of the past" : "an origin is out of reach or has restarted"));
+                notices.accept(notice + " in a new edition, since "
+                        + (replacesPast
+                                ? "its encoder has more of the past"
+                                : "an origin is out of reach or has restarted"));
                 list(stream, stream.moveTo(fresh.id), fresh.after, groundOfTakeover(), nowMs);
             } else {
                 onMoved(nowMs);
@@ -850,10 +853,15 @@ public final class LiveChannel {
             return false;
         }
         leaps |= stored == null;
-        stream = newStream().awaiting(leaps ? Prologue.ofLeap(index, watched.id(), replacesPast, destination.fence()) : null);
+        stream = newStream()
+                .awaiting(leaps ? Prologue.ofLeap(index, watched.id(), replacesPast, destination.fence()) : null);
         long ageMs = IndexAge.missedMs(index, destination.store().clocks(watched.id()), env.calendar());
         Leap leap = leaps
-                ? new Leap(env.calendar(), index, ageMs, replacesPast || (stored == null && isPastLost(index, watched.id())))
+                ? new Leap(
+                        env.calendar(),
+                        index,
+                        ageMs,
+                        replacesPast || (stored == null && isPastLost(index, watched.id())))
                 : null;
         stream.adopt(
                 destination, watched, new Adoption(index, ageMs, env.calendar().millis(), leap), newest, nowMs);

@@ -171,7 +171,8 @@ final class LiveSource {
      * has no file, and a slate or subtitles may have been stored long before.
      */
     long lastWrittenMs() {
-        List<Reference> segments = files().filter(file -> file.kind() == Reference.Kind.SEGMENT).toList();
+        List<Reference> segments =
+                files().filter(file -> file.kind() == Reference.Kind.SEGMENT).toList();
         int step = Math.max(1, segments.size() / DATED_FILES);
         return IntStream.range(0, segments.size())
                 .filter(at -> at % step == 0 || at >= segments.size() - DATED_FILES)

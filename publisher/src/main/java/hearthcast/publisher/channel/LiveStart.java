@@ -203,7 +203,8 @@ final class LiveStart {
     /** A publisher that started late has also recorded the time before it. */
     private long onAirSinceMs(Recording last) throws IOException {
         String noted = last.index().notes().get(ON_AIR_NOTE);
-        long listedMs = noted != null ? Long.parseLong(noted) : destination.catalogue().onAirSinceMs(name, last.editions());
+        long listedMs =
+                noted != null ? Long.parseLong(noted) : destination.catalogue().onAirSinceMs(name, last.editions());
         return Math.min(listedMs, last.index().writtenMs() - LiveStream.longestPlaylistMs(last.index()));
     }
 
@@ -425,7 +426,8 @@ final class LiveStart {
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {
         long missedMs = IndexAge.missedMs(from.index, destination.store().clocks(from.title.id()), calendar);
         stream = streams.get()
-                .awaiting(leaps ? Prologue.ofLeap(from.index, from.title.id(), replacesPast, destination.fence()) : null);
+                .awaiting(
+                        leaps ? Prologue.ofLeap(from.index, from.title.id(), replacesPast, destination.fence()) : null);
         Adoption adoption = new Adoption(
                 from.index,
                 missedMs,

@@ -472,7 +472,10 @@ public final class LiveStream {
         return !adopted.promising().isEmpty()
                 && !hasMpd()
                 && !source.continuesAdopted()
-                && source.files().count() > adopted.files().values().stream().mapToLong(List::size).sum();
+                && source.files().count()
+                        > adopted.files().values().stream()
+                                .mapToLong(List::size)
+                                .sum();
     }
 
     /** Whether players get an MPD of it. */

@@ -69,7 +69,9 @@ record Prologue(
         if (later == null || earlier == null) {
             return later == null ? earlier : later;
         }
-        return earlier.isWholePast() && !later.isWholePast() ? new Prologue(earlier.edition, earlier.kind, earlier.beginning, later) : later;
+        return earlier.isWholePast() && !later.isWholePast()
+                ? new Prologue(earlier.edition, earlier.kind, earlier.beginning, later)
+                : later;
     }
 
     boolean isWholePast() {

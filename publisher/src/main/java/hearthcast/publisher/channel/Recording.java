@@ -110,7 +110,10 @@ final class Recording {
             }
             boolean isOfMpd = entry.getKey().startsWith(TrackLayout.LIVE_MPD_FOLDER)
                     && !entry.getKey().endsWith(TrackLayout.LIVE_MPD_INITIALIZATION);
-            noteAside(entry.getKey(), file, isOfMpd ? Map.of(0L, Reference.WHOLE) : segments.getOrDefault(entry.getKey(), Map.of()));
+            noteAside(
+                    entry.getKey(),
+                    file,
+                    isOfMpd ? Map.of(0L, Reference.WHOLE) : segments.getOrDefault(entry.getKey(), Map.of()));
             List<Piece> media =
                     file.stream().filter(piece -> isMedia(piece.track())).toList();
             for (Piece piece : media) {

@@ -743,6 +743,7 @@ final class LiveWindow {
         all.add(seam);
         after.stream().skip(1).forEach(entry -> all.add(entry.after(numbers, breaks)));
         asWritten = reading.all;
+        type = saysEvent(earlier.text()) ? "EVENT" : type;
         trailer = reading.lines;
         targetDurationS = Math.max(earlier.number("EXT-X-TARGETDURATION"), later.number("EXT-X-TARGETDURATION"));
         return text(new Splice(), all) + (later.isEnded() ? "#EXT-X-ENDLIST\n" : "");

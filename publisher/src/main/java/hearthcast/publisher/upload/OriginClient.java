@@ -402,13 +402,12 @@ public final class OriginClient implements AutoCloseable {
             hasProbed = true;
         }
         Map<Integer, Long> clocks = new HashMap<>();
-        calls.keepers(title)
-                .forEach(keeper -> {
-                    List<Long> own = watch.clocksMs(keeper);
-                    for (int nth = 0; nth < own.size(); nth++) {
-                        clocks.put(nth == 0 ? keeper.index() : ~keeper.index(), own.get(nth));
-                    }
-                });
+        calls.keepers(title).forEach(keeper -> {
+            List<Long> own = watch.clocksMs(keeper);
+            for (int nth = 0; nth < own.size(); nth++) {
+                clocks.put(nth == 0 ? keeper.index() : ~keeper.index(), own.get(nth));
+            }
+        });
         return clocks;
     }
 
