@@ -27,6 +27,11 @@ public final class LedgerBench {
     private static final int MAX_TRIALS = 7;
     private static final double STEP = 1.4;
     private static final double RESOLUTION = 1.1;
+
+    /** Opening accounts meets no old account and no repeat, so both sides compile their code anew once those come. */
+    private static final Duration WARM_UP = Duration.ofSeconds(2);
+
+    private static final double WARM_UP_SHARE = 0.25;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final String STAY =
             ", and invented accounts would stay in it for good: leave out --cluster, or use a cluster made for the test";
@@ -115,6 +120,9 @@ public final class LedgerBench {
         progress.accept("opened at %,.0f receipts/s".formatted(filledPerS));
 
         Long fixed = settings.ratePerS();
+        generator.offer(Math.min(filledPerS, fixed == null ? PEAK_PER_S : (double) fixed) * WARM_UP_SHARE, WARM_UP);
+        wrong += generator.await(progress, _ -> {}).wrong;
+
         LedgerTrial best = fixed == null ? search(Math.min(PEAK_PER_S, filledPerS)) : trial((double) fixed, false);
 
         progress.accept("auditing every balance");
