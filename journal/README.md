@@ -128,6 +128,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Three origins keep a channel](keepers.md)
 - [What a live title must hold](inventory.md)
 - [Servers reserve egress before they send](reserving-egress.md)
+- [Goodput at every door](goodput.md)
 - [The HTTP ports: on Netty, newest handshake first](doors.md)
 
 ## Control and the directory
