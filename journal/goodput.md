@@ -89,7 +89,7 @@ Homes' pauses share `Backoff`, and differ in their longest. A change of keys bac
 ## What 0.7.0 seemed to have lost
 
 **The origin's 4 to 11% at its cap.** At 2 MB it tells shards 437 transfers a second, where 0.6.0 told 477, and finishes 407 to 426 for 426 to 455. The 8% is the size of the [floor](reserving-egress.md) that a scheduler lends back, and the benchmark's stand-in for a shard lends nothing, as if it were dead. It was not run with one that does.
-At 200 KB the core is the limit too: 4,474 to 6,453 Mbps, for 5,232 to 6,643. Part of that is the cost above.
+At 200 KB the core is the limit too: 4,474 to 6,453 Mbps, for 5,232 to 6,643. Part of that is the cost above. These runs took 5 s, with 100 to 2,000 files.
 
 **The ledger's resent batches** were all in a trial's first second, in 0.6.0 too, when its sockets overflowed. Opening accounts meets no old account and no repeat, so we take it that both sides were compiling anew. The benchmark now offers a quarter of the rate for 2 s first.
 
