@@ -404,6 +404,7 @@ A model that wrote none of these changes read them.
 Changed since, and yet to have a second reader:
 
 - `LostPastTest.butNotToAnEncoderThatHasFinished` is about a page that may only be out of reach, but had every keeper answer. One is now away, with the same assertions. With all answering the page is [salvaged](bugs/page_lost_after_the_end.md), and `KeptRecordingTest` requires that a shorter listing still replaces nothing.
+- `AdviceTest.aPlayerThatCannotReadAheadIsSoonBackOnTopOnceItsBoxesAre` had one lucky draw, and then needed 25 of forty starts. It now needs 30 by the same request, and all by three later. The strict form is [expected to fail](bugs/late_origin_segment_pins_the_ceiling.md).
 - `moments=14 rungs=1 parts=1 gaps=14 start@0` left the stories that hold, since the narrower oracle sees a 503 in it.
 - `LowLatencyDashTest.partsThatFollowAPlaylistAre...` is now `aGrowingSegmentIsListedOnlyIfItsPeriodGoesOn`. Its row for an MPD that borrows no parts went, since [it borrows them again](late-periods.md). `LivePartsTest.anMpdBesideItVouches...` went with the code that it tested; the stories with `cues` and `parts` take its place.
 

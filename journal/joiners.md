@@ -22,7 +22,7 @@ Homes that did get it were late enough to lower their ceilings. So it stays low 
 **The shard's word.** It says that a throng's relays are ready when those that are a segment old could carry everybody present, and no roll call is under 10 s old.
 An answer has no free flag, and an anchor that sends a viewer home has no grant to mark. So `wideLines`, which only new homes heed, now means both things for a throng. A 0.7.0 shard sets it without looking at its relays.
 
-In a drill of 300 joiners, 215 had their second segment on top. Of the rest, 61 came before the relays were ready. `homes-match` went from 559 and 790 to 487 and 570.
+In a drill of 300 joiners, 215 had their second segment on top. Of the rest, 61 came before the relays were ready. A [real eighth](where-time-goes.md#the-fourth-round-the-whole-region) went from 702 to 437 for its joiners, who still took two low segments in the crowd's first 20 s. `homes-match` went from 559 and 790 to 487 and 570.
 
 **Cost.** In Join, later promises lowered by the ceiling rose from 37 to 94 of 10,213. In one trial run, beside a rule that was not kept, a joiner's second segment was refused.
 

@@ -9,11 +9,10 @@ The [README](../README.md#known-issues) gives each of these one short line, and 
 ## Requests are dropped, late, or refused without need
 
 - Of the last 322 simulated fleets, 21 refused more than need be, by up to 6% of requests. Earlier builds refused up to 40%, where caches are empty and boxes are slower than the lowest rung. Half of those with one rung and a live channel do. Many with room for the top rung downgrade too much.
-- When half the boxes leave within 2 s, up to 8% of a live crowd that is 6 s behind the edge is refused the segment that it was promised just then. One seed in three of `crowd-close` [shows it](forecast.md#live-tries), and none of the same three with 0.6.0.
 - With more than one of a region's schedulers at a site, losing the site leaves some titles without boxes for about a minute: a fifteenth of all runs, with six schedulers at three sites.
 - With every scheduler dead and over about 8,000 homes for each origin, a home may wait longer than a request for its first turn at an origin.
 - A scheduler that can reach no origin, as with only IPv6 beside origins with only IPv4, keeps its boxes but gives them no work, and `status` passes.
-- A scheduler that hears no origin appoints live roots without regard to the cap.
+- After its line was cut for 8 s, one home in eight that cannot read ahead [stays low](bugs/late_origin_segment_pins_the_ceiling.md) for 20 or 24 s.
 - When a link that many homes share is suddenly overloaded and queues for seconds, more than the excess is refused for 12 s, and at worst everything.
 - hls.js stops when it is sent to a live channel's fallback, if the two number segments differently. That follows an encoder's restart within the channel's first window, its going back in a window of over 16 segments, or a takeover by an encoder with nearly the same numbers.
 - dash.js stays frozen until it is reloaded, if it tunes in while a live encoder is down and just after its publisher or scheduler has restarted.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A player that names its own rung, with the viewer's advice or against it. */
 class AdviceTest {
@@ -83,11 +84,22 @@ class AdviceTest {
     /** Its pauses between unanswered asks, and its hold after them, are random. So it is judged over many starts. */
     @Test
     void aPlayerThatCannotReadAheadIsSoonBackOnTopOnceItsBoxesAre() {
-        List<Integer> backOnTop = IntStream.range(0, 40)
+        List<Integer> backOnTop = backOnTopAfterCuts();
+        assertThat(backOnTop.get(29)).as("of %s", backOnTop).isLessThanOrEqualTo(12);
+        assertThat(backOnTop).allMatch(request -> request <= 15);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a cut line is taken for a jam, which is held", withExceptions = AssertionError.class)
+    void andAlwaysWithinSixteenSeconds() {
+        assertThat(backOnTopAfterCuts()).allMatch(request -> request <= 12);
+    }
+
+    private static List<Integer> backOnTopAfterCuts() {
+        return IntStream.range(0, 40)
                 .mapToObj(start -> new AdviceTest().playThroughACut(start * 100).lastIndexOf(1) + 1)
                 .sorted()
                 .toList();
-        assertThat(backOnTop.get(24)).as("of %s", backOnTop).isLessThanOrEqualTo(12);
     }
 
     private List<Integer> playThroughACut(int afterMs) {

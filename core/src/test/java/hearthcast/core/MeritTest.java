@@ -31,7 +31,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scarce central bytes go to what serves the most viewers soonest, and those who go without do not make them scarcer. */
 class MeritTest {
@@ -198,7 +197,6 @@ class MeritTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a cap that is not heard counts as no limit", withExceptions = AssertionError.class)
     void aShardThatHearsNoOriginKeepsRootsWithinAShortCap() {
         assertThat(rootsOrderedUnderAShortCap(false)).isLessThanOrEqualTo(Reel.STRIPES + 1L);
     }

@@ -13,6 +13,7 @@ import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AskDecoder;
+import hearthcast.protocol.message.BeatDecoder;
 import hearthcast.protocol.message.JoinEncoder;
 import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.transfer.Segment;
@@ -69,6 +70,20 @@ class PartsTest {
                 .filter(ask -> ask.from() >= Stage.address(FIRST_VIEWER))
                 .count();
         assertThat(asks / 4.0 / 30).as("asks for each viewer in 4 s").isLessThan(0.2);
+    }
+
+    @Test
+    void rootsBeatOftenEnoughToLeaveADeadShardBeforeTheirChildrensGrantsRunOut() {
+        // So many boxes are told to beat every 8 s.
+        start(480, 12);
+        publish(20);
+        stage.sent.clear();
+        stage.transport.transfers.clear();
+        publish(48);
+
+        assertThat(roots()).isNotEmpty().allSatisfy(root -> assertThat(stage.sent(BeatDecoder.TEMPLATE_ID))
+                .filteredOn(beat -> beat.from() == Stage.address((int) (root - Stage.id(0))))
+                .hasSizeGreaterThanOrEqualTo(5));
     }
 
     @Test

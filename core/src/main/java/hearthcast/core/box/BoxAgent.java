@@ -338,6 +338,11 @@ public final class BoxAgent implements Source {
         }
 
         @Override
+        public boolean leadsParts() {
+            return stock.copies.leadsParts();
+        }
+
+        @Override
         public void settle() {
             stock.shelves.followCatalog();
         }

@@ -194,6 +194,10 @@ final class Copies {
         }
     }
 
+    boolean leadsParts() {
+        return copies.stream().anyMatch(copy -> copy instanceof Relay relay && relay.leadsParts());
+    }
+
     boolean hasRelay() {
         return copies.stream().anyMatch(Relay.class::isInstance);
     }

@@ -34,9 +34,16 @@ final class RandomScenario {
     /** From here on, seeds draw several origins and sick servers too. Lower ones draw the worlds that they always did. */
     static final long FIRST_SICK_SEED = 1_000_000_000;
 
+    /** From here on they also have a low-latency channel, which is watched to the end. */
+    static final long FIRST_PARTS_SEED = 2_000_000_000;
+
     private static final int MOST_ORIGINS = 4;
     private static final int MOST_SICKNESSES = 5;
     private static final long MBPS = 125_000;
+
+    /** Parts cannot wait for a full origin. This is two sets of roots, with every rung, on each of two shards. */
+    private static final long PART_ROOTS_BYTES_PER_S = 30 * MBPS;
+
     private static final int MOST_EVENTS = 10;
 
     private final SplittableRandom random;
@@ -81,6 +88,7 @@ final class RandomScenario {
     }
 
     private Scenario scenario(long seed) {
+        boolean hasParts = seed >= FIRST_PARTS_SEED;
         long demandBytesPerS = regions.stream().mapToLong(Area::viewers).sum() * 4 * MBPS;
         double capShare = library.warm() ? random.nextDouble(0.05, 0.6) : random.nextDouble(2, 4);
         return new Scenario(
@@ -88,7 +96,7 @@ final class RandomScenario {
                 seed,
                 DURATION_US,
                 0,
-                Math.max(10 * MBPS, (long) (demandBytesPerS * capShare)),
+                Math.max(10 * MBPS, (long) (demandBytesPerS * capShare)) + (hasParts ? PART_ROOTS_BYTES_PER_S : 0),
                 origins,
                 0,
                 Scenario.OriginLink.USUAL,
@@ -113,17 +121,35 @@ final class RandomScenario {
                         Scenario.Isps.NONE),
                 regions,
                 List.of(boxClass("sound", 0.8, 0.01), boxClass("faulty", 0.2, 0.2)),
-                events());
+                events(hasParts));
     }
 
-    private List<Event> events() {
+    private List<Event> events(boolean hasParts) {
         List<Event> events = new ArrayList<>();
         Stream.concat(Stream.generate(this::event).limit(random.nextInt(MOST_EVENTS + 1)), badDeploy())
                 .forEach(events::add);
         Stream.generate(this::sickness)
                 .limit(isSick ? random.nextInt(1, MOST_SICKNESSES + 1) : 0)
                 .forEach(events::add);
+        if (hasParts) {
+            events.add(lowLatencyChannel());
+        }
         return events;
+    }
+
+    /** It has no more viewers than the region's films, which the boxes could carry several times over. */
+    private Event lowLatencyChannel() {
+        long atUs = random.nextLong(HEALED_US / 2);
+        int region = random.nextInt(regions.size());
+        return new Event.Live(
+                atUs,
+                region,
+                random.nextInt(regions.get(region).viewers()) + 1,
+                random.nextLong(10_000_000),
+                DURATION_US - atUs,
+                random.nextLong(3_000_000, 5_000_000),
+                Event.NEVER,
+                oneOf(500_000, 1_000_000));
     }
 
     /** Sickness outlasts most crashes, since nothing restarts the server. */

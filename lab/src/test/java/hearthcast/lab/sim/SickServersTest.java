@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.lab.report.Report;
 import hearthcast.lab.report.Score;
+import hearthcast.lab.scenario.Event;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.Map;
@@ -66,6 +67,16 @@ class SickServersTest {
         PrintWriter quiet = new PrintWriter(Writer.nullWriter());
 
         assertThat(RandomTrial.runAll(RandomScenario.FIRST_SICK_SEED, 4, ProductPolicy.DEFAULT, quiet))
+                .allSatisfy(trial -> assertThat(trial.problems()).isEmpty());
+    }
+
+    @Test
+    void norDoesItUnderALowLatencyChannel() {
+        PrintWriter quiet = new PrintWriter(Writer.nullWriter());
+
+        assertThat(RandomScenario.draw(RandomScenario.FIRST_PARTS_SEED).events())
+                .anyMatch(event -> event instanceof Event.Live live && live.partUs() > 0);
+        assertThat(RandomTrial.runAll(RandomScenario.FIRST_PARTS_SEED, 4, ProductPolicy.DEFAULT, quiet))
                 .allSatisfy(trial -> assertThat(trial.problems()).isEmpty());
     }
 
