@@ -81,9 +81,11 @@ class PartsTest {
         stage.transport.transfers.clear();
         publish(48);
 
-        assertThat(roots()).isNotEmpty().allSatisfy(root -> assertThat(stage.sent(BeatDecoder.TEMPLATE_ID))
-                .filteredOn(beat -> beat.from() == Stage.address((int) (root - Stage.id(0))))
-                .hasSizeGreaterThanOrEqualTo(5));
+        assertThat(roots())
+                .isNotEmpty()
+                .allSatisfy(root -> assertThat(stage.sent(BeatDecoder.TEMPLATE_ID))
+                        .filteredOn(beat -> beat.from() == Stage.address((int) (root - Stage.id(0))))
+                        .hasSizeGreaterThanOrEqualTo(5));
     }
 
     @Test
