@@ -180,6 +180,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Measuring and testing
 
 - [Random broadcasts: the live path's main test](random-broadcasts.md)
+- [What their sweeps left](broadcast-sweeps.md)
 - [The simulator's design](simulator.md)
 - [A world of real homes](real-homes.md)
 - [Baseline](baseline.md)

@@ -142,61 +142,4 @@ Also not drawn: HTTP sources and mirrors, files that grow after they are listed,
 
 ## Open kinds
 
-None has been shown on real processes yet, beyond those that are cases. What goes wrong in each was read from its breach, and not traced in the code.
-[open.txt](../box/src/test/broadcasts/open.txt) has the present list.
-
-| A moment is lost or repeated | Story |
-|---|---|
-| Held in 0.7.0: a standby on a dead encoder now leaps from an old index whose page is away, and watchers go back | `30` |
-| The recording lacks a moment after a leap from an old index | `moments=7 event=1 subs=2 start@300 start@1200/standby/spare outage@1600+13500/second outage@11100+36700/first shutdown@11100` |
-| A rung that has returned loses a segment at a late restart | `moments=40 event=1 rungs=1 ads=7 start@0 absent@10800+14200 absent@31300+6900 kill@40000+75600` |
-| A clock's MPD loses its last segment | `moments=5 dash=1 no-timeline=1 start@0 restart@5700+600 kill@8200+1700` |
-| The same | `moments=15 dash=1 no-timeline=1 start@0 kill@4500+12900 restart@4500+21900` |
-| An ad is lost after a restart | `moments=13 ads=7 start@2300 restart@19000+1600 kill@20000` |
-| An empty subtitle is lost after a restart | `moments=4 subs=2 start@0 kill@2500 restart@4400` |
-| The spare repeats a moment, though neither lags | `moments=4 start@0 start@1600/spare` |
-| The same, in mid-segment | `moments=4 parts=1 start@0 start@7300/spare` |
-| The same, after a pause | `moments=4 slow-checks=1 start@0 start@0/standby/spare pause@3600+3100` |
-| The same, at a leap | `moments=23 event=1 start@35500 start@36800/standby/spare outage@41300+1100/second outage@42400+5800/first shutdown@42400` |
-| A watcher gets a moment again after a leap | `moments=13 start@0 join@1100 outage@3000+21400/second outage@20400+8100/first kill@20400/no-disk restart@20400+2000` |
-| A rung's edge goes back at a leap | `moments=11 rungs=1 gaps=13 start@0 start@3100/standby/spare outage@13600+4600/second outage@18200+5400/first shutdown@18200` |
-| A watched segment moves to another period | `moments=5 dash=1 start@0 start@1400/standby/spare outage@3000+9200/second outage@12200+61300/first shutdown@12200` |
-| A period that is announced late repeats a segment | `moments=8 dash=1 no-timeline=1 cues=8 library=1 start@5400 lag@6800+13700` |
-| An end after gaps is never published | `moments=7 start@0 blackout@500+11100 blackout@10600+2600` |
-| A rendition added without control is refused, if the event ends meanwhile | `moments=17 dash=2 sound=1 start@0 absent@0+30500 control@28500+31000` |
-| liveOrder is out of order | `moments=12 window=40 dash=3 ads=7 library=1 start@0 lag@0+24900` |
-| With HLS and DASH, liveOrder goes back after a cut (seed 206 held in 0.7.0) | `moments=9 dash=2 no-timeline=1 library=1 start@0 cut@2500+28600` |
-| With both, it repeats a segment after a restart (seed 358 held) | `moments=11 dash=2 maps=2 lost=9 library=1 start@0 kill@21500` |
-| The same (seed 691 held) | `moments=20 event=1 dash=3 rungs=1 lost=19 library=1 start@0 absent@8900+25400 kill@36100` |
-
-| Seams differ or are missing | Story |
-|---|---|
-| Rungs' numbers differ after a run that had a gap (seed 615 held in 0.7.0) | `moments=20 rungs=1 ranges=1 gaps=17 start@0 restart@30800 restart@37100` |
-| A rendition that had no segment before the restart has no seam | `moments=12 sound=1 stagger=300 start@0 restart@2200+19600` |
-| A rendition that returns has a seam of its own | `moments=4 event=1 sound=1 subs=1 start@0 absent@3800+300/au` |
-| One that was away misses a seam | `moments=5 subs=1 start@0 restart@2800 absent@3600+600 restart@8000` |
-| The same, for an ad's | `moments=7 sound=1 ads=7 start@0 kill@3600+12400 absent@9100+1000` |
-| A leap falls between two rungs' turns | `moments=4 rungs=2 stagger=300 start@0 outage@8600/old-disk` |
-| Two leaps count apart | `moments=7 event=1 rungs=1 spare-lag=700 stagger=100 start@0 start@1100/standby/spare outage@2900+4200/second outage@7400+7300/first shutdown@7400` |
-| Gaps for a lost page count apart | `moments=9 event=1 rungs=1 start@0 kill@29500 loss@29600` |
-| Timestamps that go back by one segment get no seam | `moments=4 parts=1 start@0 restart@2200/resuming` |
-
-| What was listed is denied or changed | Story |
-|---|---|
-| A segment that old disks lost gets 404, not 503 (seed 620 held in 0.7.0) | `moments=9 dash=1 start@0 outage@17000+8400/old-disk` |
-| An unfinished segment's parts get 404 | `moments=4 parts=1 start@4300 restart@4800/appending` |
-| The last parts are listed under other segments | `moments=4 parts=1 prompt-end=1 start@0 join@2900/page` |
-| So are a single file's | `moments=6 sound=1 parts=1 ranges=1 start@3400` |
-| An unfinished segment's number goes to another | `moments=4 parts=1 start@0 restart@3900/appending` |
-| A period's first segment is listed in the one before | `moments=8 dash=1 parts=1 cues=8 start@0` |
-| A growing segment moves to the spare's period | `moments=4 dash=1 parts=1 start@0 start@7600/spare` |
-| A growing segment is withdrawn | `moments=4 dash=1 parts=1 start@0 refusals@7000+6400` |
-| The same, when its encoder dies | `moments=5 dash=1 parts=1 start@0 restart@3300+3100` |
-| The part target changes | `moments=4 parts=2 start@0 join@200/page kill@21100` |
-| The same, in gaps | `moments=30 parts=2 start@0 join@5000/page blackout@10000+9000` |
-| A part exceeds it | `moments=7 rungs=1 parts=1 lost-parts=10 start@0` |
-| The same | `moments=4 parts=1 start@0 unreadable@5400+700` |
-| Beside HLS, an MPD lists late | `moments=10 dash=2 no-timeline=1 parts=1 start@0` |
-| Named first, it halves the parts | `moments=10 dash=3 no-timeline=1 parts=1 start@0` |
-
-Seed 30 was among those that CI holds, and was moved here when a fix of the publisher broke it. "Two leaps count apart" is from seed 21, which also held in 0.7.0.
+[open.txt](../box/src/test/broadcasts/open.txt) has the present list, and [the sweeps](broadcast-sweeps.md) say how often they come, and why they stay.

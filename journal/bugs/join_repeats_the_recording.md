@@ -6,7 +6,7 @@
 
 **Cause.** Bytes counted only if the clocks agreed, and a finished encoder's segments seem as new as their publisher. Subtitles went by the clocks alone. A programme's beginning was also worked out without its sealed pages, and an exact overlap was rounded down to a repeat.
 
-**Fix.** Bytes decide if all that both have agrees and one segment of it is nowhere else. Other renditions follow them. An MPD's dates hold if one segment has the same time and checksum in both. The clocks round as at a takeover.
+**Fix.** A join moves to a gap only if the earlier programme can fill it. Bytes decide if all that both have agrees and one segment of it is nowhere else. Other renditions follow them. An MPD's dates hold if one segment has the same time and checksum in both. The clocks round as at a takeover.
 
 **Cost.** Up to a quarter of a segment of another encoder may be left out at a join.
 

@@ -102,7 +102,7 @@ public final class HlsJoint {
             return hasUnique;
         }
 
-        /** The later playlist's first segments, as far as the earlier one has them too. */
+        /** The later playlist's first segments, as far as the earlier one has them too. Gaps after those may lie beyond its end. */
         List<Shown> shared() {
             Set<Long> had = before.stream()
                     .filter(one -> one.piece != null)
@@ -110,7 +110,12 @@ public final class HlsJoint {
                     .collect(Collectors.toSet());
             return after.stream()
                     .takeWhile(one -> isTelling && (one.piece == null || had.contains(one.mark())))
-                    .toList();
+                    .toList()
+                    .reversed()
+                    .stream()
+                    .dropWhile(one -> one.piece == null)
+                    .toList()
+                    .reversed();
         }
 
         /** Whether one of the earlier playlist's first segments comes after those. */
