@@ -4,7 +4,7 @@ The [README](../README.md#known-issues) gives each of these one short line, and 
 
 ## A recording lacks some of its event
 
-- An event that changes between a ladder and a lone playlist [can lose](bugs/reshaped_event_loses_its_past.md#what-a-model-tester-of-this-fix-found) its separate sound, an untyped past of under a minute, or a lone run of under a minute.
+- An event that changes between a ladder and a lone playlist [can lose](bugs/reshaped_event_loses_its_past.md#what-a-model-tester-of-this-fix-found) its separate sound, or an untyped past of under a minute. A lone run of under a minute between two runs of the ladder is taken for a slate.
 
 ## Requests are dropped, late, or refused without need
 

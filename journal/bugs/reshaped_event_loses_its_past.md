@@ -21,5 +21,6 @@ It showed five more on real processes, all of which 0.7.0 has too. `ReshapedEven
 
 - **Fixed:** the joined past slid out again if the new shape's window slides. The join took the playlist's type from the later programme, and now keeps `EVENT`. That goes for any past that is joined.
 - **Open:** an event that does not say `EVENT` loses a past of under a minute. `isReshaped` and the join should go by the run's note that it has never slid.
-- **Open:** a lone playlist is taken for a slate for 60 s. So a ladder that ends and returns as one is ended, and a shorter lone run is never published. A slate that follows a real end looks the same, so a rule needs more evidence than growth.
+- **Fixed, two:** a lone playlist was taken for a slate for 60 s. So a ladder that ended and returned as one was ended, and a shorter lone run was never published. One that is seen to grow now takes over if the variants have ended, or once it ends itself.
+  The cost is that a slate which runs on after an event's end keeps the channel on air, and one that grows and then ends also ends the channel. A short lone run after which the ladder returns is still a slate.
 - **Open:** separate sound is left out. The recording could stay a ladder of one variant, whose later part has its own sound.

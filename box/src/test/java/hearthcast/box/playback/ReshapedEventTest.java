@@ -62,7 +62,6 @@ class ReshapedEventTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(value = "a lone playlist is taken for a slate for a minute", withExceptions = AssertionError.class)
     void aShortLoneRunIsPublishedAndEndsIt() throws Exception {
         playLadder(6);
         encoder.restart("b", 12);
@@ -74,7 +73,6 @@ class ReshapedEventTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(value = "a lone playlist is taken for a slate for a minute", withExceptions = AssertionError.class)
     void aLadderThatEndsAndReturnsAsALonePlaylistGoesOn() throws Exception {
         playLadder(6);
         encoder.end(HIGH, LOW);
@@ -83,6 +81,8 @@ class ReshapedEventTest extends ChannelStage {
         playLone(15);
 
         assertThat(states).containsEntry(channel, State.PUBLISHING);
+        endLone();
+        assertThat(recording()).contains("a 900 0", "a 900 5", "b 900 0", "b 900 14");
     }
 
     @Test

@@ -372,7 +372,7 @@ public final class LiveHls implements LiveManifest {
         if (multivariant != null
                 && !topRounds.isRunning(top)
                 && top.problem() != null
-                && standIn.hasTakenOver(Math.max(sightedMs(), openedMs), silenceMs(), nowMs)) {
+                && standIn.hasTakenOver(Math.max(sightedMs(), openedMs), isEnded(), silenceMs(), nowMs)) {
             title.notices.accept(top.file().path() + " now lists segments; players will have to load it again");
             multivariant = null;
             listed = List.of(follow(top.file(), null));

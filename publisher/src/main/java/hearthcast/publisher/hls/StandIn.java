@@ -14,12 +14,22 @@ final class StandIn {
     private long until;
     private long grewMs;
 
+    /** Whether it has been seen to gain a segment, and whether it has ended since. A stored slate does neither. */
+    private boolean hasGrown;
+
+    private boolean hasFinished;
+
     /** Call with whatever the top playlist's URL gives. */
     synchronized void onRead(Playlist read, long nowMs) {
+        hasFinished = hasGrown
+                && read.isEnded()
+                && read.number("EXT-X-MEDIA-SEQUENCE") + read.segments().size() >= until;
         if (read.isMultivariant() || read.isEnded()) {
             sinceMs = Long.MAX_VALUE;
+            hasGrown = hasFinished;
         } else if (read.has("EXTINF")) {
             long listed = read.number("EXT-X-MEDIA-SEQUENCE") + read.segments().size();
+            hasGrown |= sinceMs <= nowMs && listed > until;
             sinceMs = Math.min(sinceMs, nowMs);
             grewMs = listed == until ? grewMs : nowMs;
             until = listed;
@@ -27,13 +37,14 @@ final class StandIn {
     }
 
     /**
-     * Whether it runs, and the variants do not. It is no slate if it ran beside them.
+     * Whether it runs or has run to its end, and the variants do not. It is no slate if it ran beside them, or they have ended.
      *
      * @param variantsMs when they last had a segment
      */
-    synchronized boolean hasTakenOver(long variantsMs, long silenceMs, long nowMs) {
-        return nowMs - grewMs < silenceMs
-                && nowMs - variantsMs > silenceMs
-                && (sinceMs < variantsMs - silenceMs || sinceMs <= nowMs - LONGEST_SLATE_MS);
+    synchronized boolean hasTakenOver(long variantsMs, boolean haveVariantsEnded, long silenceMs, long nowMs) {
+        boolean isNoSlate = (hasGrown && haveVariantsEnded)
+                || sinceMs < variantsMs - silenceMs
+                || sinceMs <= nowMs - LONGEST_SLATE_MS;
+        return nowMs - variantsMs > silenceMs && (hasFinished || (nowMs - grewMs < silenceMs && isNoSlate));
     }
 }
