@@ -18,7 +18,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [What a decision costs](placement-speed.md)
 - [What a request costs inside the shard](shard-misses.md)
 - [Who tells a box of a viewer](porters.md)
-- [Why a shard seemed not to recover](standing-queues.md)
+- [Why a shard seemed not to recover](standing-queues.md), [its stall](stalls-of-shards.md), and [playing before joining](playing-before-joining.md)
 - [Polls by datagram](polls-by-datagram.md)
 - [Sound on the picture's grants](sound-on-the-pictures-grants.md)
 - [Batches, the collector and the kernel](kernel-path.md)

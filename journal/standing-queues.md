@@ -25,5 +25,5 @@ In a region with several shards, a repeat for a run goes to another shard, so th
 **On cores of its own,** a shard of 509,000 boxes was offered three times its 100,000 requests a second, three times over. From 5 s afterwards p99.9 was 7.9, 9.0 and 9.8 ms. During the overload it answered in time the asks of 116,000 to 159,000 requests a second.
 The build from before this change also recovered there, on the `full` mix, so these runs do not show that the change was needed.
 
-**Still open.** Four of six runs at 80,000 or 100,000 a second had a p99.9 of 190 to 210 ms without any overload, on cores of their own, and two of twenty at 40,000. The generator was on time.
+**Since [traced](stalls-of-shards.md).** Four of six runs at 80,000 or 100,000 a second had a p99.9 of 190 to 210 ms without any overload, on cores of their own, and two of twenty at 40,000. The generator was on time.
 Timing every batch and tick on busy cores found none, once warm, that took 14 ms of CPU. Next to try: the first touch of fresh heap on a virtual machine, since a request still allocates 700 bytes.
