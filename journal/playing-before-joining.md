@@ -46,3 +46,11 @@ On the clusters' machines the first answers still come after 7 or 8 s, which is 
 
 After a kill, p99.9 was 39 and 148 ms in runs whose schedulers answered within 15 to 30. The rest is how long a viewer waits for the dead shard. The generator went by the mean round trip, where `Search` goes by three times the least for a first ask.
 It now does as `Search`, which makes it repeat sooner. So figures after a kill are not quite comparable with earlier ones.
+
+## What is still open
+
+In the run of 18 regions, 11 were back within 40 s, six by 62, and one not at 90. Its machines were sound, and its counters show a slow start: two of its three schedulers read next to nothing in the first quarter of a minute or so, while their machines were 85% busy and dropped 30,000 datagrams a second.
+The third then had all the load. Once all read, they were sent 270,000 datagrams a second, against 75,000 in calm, and dropped almost none. That had fallen to 195,000 when the run ended. So it was recovering, late.
+We have no profile of those starts. Our guess is that the tunnel, which carries the flood on the same four cores, starved them. Opening the HTTP port only once the shards run, and an AOT cache, are the next things to try.
+
+`restart_outlasts_its_flood` was back after 50 s before these changes, and after 36 and 42 s without the hurry, though the first of those two may have run the build before. With five clusters on six cores it took 101 s, and its control left 1.05% undecided, where 1% may be.

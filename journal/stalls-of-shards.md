@@ -64,3 +64,21 @@ Shares of the process's CPU, from one profile each at 80,000 a second on busy co
 
 The kernel is about a third: 6 µs for each datagram sent, of which half is loopback's delivery, and 1.4 for each received. Calls are already batched by 32, and each datagram has another address, so only fewer datagrams would help.
 Compilers are 5 to 9% of a scored time that begins 90 s after the start. Most of that is the shard's code, compiled again after a branch that had never been taken.
+
+## Old against new
+
+`d2a98ef7` and `d9f48669` ran side by side at both rates, on six or seven cores each of one machine, with opentracker beside them. The later build has the shard's changes too. No grant was wrong.
+The machine waited 43, 740 and 845 s for its host's processors, so **only the first round says much about latency.**
+
+| | Thousands per CPU-second | Undecided | p99.9 in the first round, ms | Bytes allocated a request |
+|---|---|---|---|--:|
+| Old, 30,000 a second | 72; 57; 67 | 0; 1,176; 282 | 15 | 830 |
+| New | 83; 74; 75 | 0; 485; 214 | 19 | 322 |
+| Old, 80,000 | 76; 16; 54 | 63,246; 671,358; 372,351 | Undecided | 1,040 |
+| New | 112; 14; 111 | 376; 688,787; 5,324 | Undecided | 299 |
+| opentracker, 2 peers; 30 | 114; 105; 113 and 107; 84; 92 | | | |
+
+The generator was seconds late in all runs at 80,000 but the new build's first. In that one no datagram took the scheduler 50 ms, and it still shed 5,316 asks. **So the stall is gone, and that rate is not held.**
+The gain at 30,000 is 11 to 30%, and the new build makes 0.66 to 0.73 of opentracker's replies, against a mark of 2.
+
+A whole region on a quiet machine did better: 131,000 and 143,000 for a build of an hour before, against 109,000 and 123,000 beside it. After a third of its schedulers were killed, p99.9 was 25 and 22 ms, against 102 and 22.

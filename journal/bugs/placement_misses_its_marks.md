@@ -10,4 +10,6 @@
 
 **Cost.** Samples beyond 16,384 in the tray are dropped.
 
-**Test.** `ViewingDeskTest.theThreadThatHearsASampleFilesNone`, and the case.
+**Test.** `ViewingDeskTest.theThreadThatHearsASampleFilesNone`.
+
+**Still open.** With the stall gone, no run at 80,000 a second has held: the shard is about three quarters busy, and sheds in bursts. All those runs were on busy machines.

@@ -1,4 +1,4 @@
-"""At 80,000 requests a second, a stall takes a shard's p99.9 to about 190 ms in two runs of three, against a mark of 30.
+"""At 80,000 requests a second, a shard is about three quarters busy, and sheds asks in bursts, so its p99.9 misses the mark of 30 ms.
 With `control`, the rate is 30,000. Takes 10 minutes."""
 
 from rig import *
