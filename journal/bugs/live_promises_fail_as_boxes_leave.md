@@ -25,7 +25,7 @@ A third were for segments that came down the trees 1 to 4 s late, and a sixth we
 | Half of it, from 28 s, seeds 11, 12 and 14 | 0 / 15,486; 19,524; 20,343 | 0 / 12,400; 17,467; 16,648 |
 | Half of `crowd-dense`, from 28 s, mean of seven seeds | 62 / 42,900 | 62 / 36,800 |
 
-Runs are chaotic, so the first row alone proves little. The first table is the evidence for the rule. The dense crowd's refusals range from 8 to 162 either way, and are not mended.
+On the day's last build that seed gave 5 / 24,353, which is one request. Runs are chaotic, so the first row alone proves little. The first table is the evidence for the rule. The dense crowd's refusals range from 8 to 162 either way, and are not mended.
 
 | Not kept | Gain | Why |
 |---|---|---|
