@@ -53,4 +53,4 @@ In the run of 18 regions, 11 were back within 40 s, six by 62, and one not at 90
 The third then had all the load. Once all read, they were sent 270,000 datagrams a second, against 75,000 in calm, and dropped almost none. That had fallen to 195,000 when the run ended. So it was recovering, late.
 We have no profile of those starts. Our guess is that the tunnel, which carries the flood on the same four cores, starved them. Opening the HTTP port only once the shards run, and an AOT cache, are the next things to try.
 
-`restart_outlasts_its_flood` was back after 50 s before these changes, and after 36 and 42 s without the hurry, though the first of those two may have run the build before. With five clusters on six cores it took 101 s, and its control left 1.05% undecided, where 1% may be.
+`restart_outlasts_its_flood` was back after 50 s before these changes, and after 36 and 42 s without the hurry, though the first of those two may have run the build before. With five clusters on six cores it took 101 s, and its control left 1.05% undecided, where 1% may be. Run again on the final code with those cores to themselves, it was back after 35 s, and the control held.
