@@ -137,3 +137,18 @@ Twice opentracker allows about 3.5 µs in all. So even a shard at its floor woul
 **Withdrawals were a surprise.** A live viewer with sound and an index holds 18 grants, and its renewal overlaps them, so it passes [the 30](hoarding.md) that a home may have and loses six or more that are in use.
 The bound is a promise, and naming fewer relays would trade 84 s of a spare for 15 s of an old grant. If the light pools first renewed at half their life, they would be out of phase with the picture's, and a home would stay within 30.
 That is a change to homes, worth about 0.7 µs a request, and it was not built. The mix renews a home's three pools at one instant for good, where real ones drift apart, so it overstates the gain.
+
+## Two wrong grants in the fleet's run
+
+The run of `d9f48669` on 18 regions counted two grants as `wrong_segment`, in the two regions that were slowest to recover from the restart. We first suspected these changes: an index used again, or a record fetched ahead and used too late.
+
+The benchmark adds another kind to that count: a grant on a box that never got its order to copy. It did so for the whole run, but showed `unordered` only for the scored time, which ends at the restart. So its 0 said nothing. It now shows that for the whole run too.
+
+We gave the shard's benchmark 1,200 s at 4,000 requests a second, with seven restarts and 50 rejoins a second. A fifth of all datagrams to the shard were lost or late, and a third of the boxes were silent for 700 s, so that the roster forgot them. Each run checked about 2.9 million grants.
+
+| Grants on a box without the shelf; on one without its order | No reply lost | 0.1% lost | 5% lost |
+|---|---|---|---|
+| `d2a98ef7` | 0; 0 | 0; 0 | 0; 6 |
+| With these changes | 0; 0 | 0; 0 | 0; 9 |
+
+So the two were probably [lost orders](lost-orders.md) that were never made good, which both builds have. **That is not shown:** the run's files cannot tell the two kinds apart, and this trial had one shard, so no box strayed to another.

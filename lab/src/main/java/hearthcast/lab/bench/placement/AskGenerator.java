@@ -73,7 +73,7 @@ final class AskGenerator implements Meter {
         polls.read(into, sign);
         for (Count count : Count.values()) {
             for (PlacementDriver driver : drivers) {
-                into.add(count, count.isWrong() ? 0 : sign * driver.wire.counts.get(count));
+                into.add(count, count.isOfWholeRun() ? 0 : sign * driver.wire.counts.get(count));
             }
         }
     }
@@ -98,7 +98,7 @@ final class AskGenerator implements Meter {
         into.add(Count.WRONG_SEGMENT, Math.max(0, unordered - UdpDrops.at(addresses)));
         for (Count count : Count.values()) {
             for (PlacementDriver driver : drivers) {
-                into.add(count, count.isWrong() ? driver.wire.counts.get(count) : 0);
+                into.add(count, count.isOfWholeRun() ? driver.wire.counts.get(count) : 0);
             }
         }
     }

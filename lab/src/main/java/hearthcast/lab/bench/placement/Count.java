@@ -87,4 +87,9 @@ enum Count {
     boolean isWrong() {
         return compareTo(WRONG_SEAL) >= 0;
     }
+
+    /** Unordered grants add to the wrong ones, so they must be shown for the same time. */
+    boolean isOfWholeRun() {
+        return isWrong() || this == UNORDERED;
+    }
 }
