@@ -94,3 +94,7 @@ On one machine the stall is mended, and a shard's work is cheaper. One region on
 1. How much of a slow ask is the scheduler's, and how much the generator's and the tunnel's? Is p99.9 within 30 ms, before and through the kill?
 2. What do the schedulers cost now?
 3. Is every region back within 40 s of a restart, now that unanswered homes send less?
+
+After the run of all 18, whose slowest schedulers' machines were full for a minute after the restart:
+
+4. With the eight cores that the manual advises, are six regions all back within 40 s?
