@@ -1,5 +1,8 @@
 package hearthcast.core;
 
+import java.util.Set;
+import hearthcast.core.catalog.Topology;
+import hearthcast.core.catalog.Region;
 import static hearthcast.core.Stage.SHARD_A;
 import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -122,6 +125,30 @@ class UnansweredFleetTest {
         stage.runMs(2 * SEGMENT_MS);
 
         assertThat(played).isEqualTo(20);
+    }
+
+    @Test
+    void viewersWhoseRegionStaysDeadFindAnotherWithinOnePause() {
+        List<Long> west = List.of(SHARD_B + 1, SHARD_B + 2);
+        stage.topology = new Topology(
+                List.of(new Region("east", SHARDS, Region.UNLIMITED), new Region("west", west, Region.UNLIMITED)),
+                List.of(),
+                stage.topology.ledgerGroups(),
+                true);
+        stage.catalog = Stage.film(40 * Shelf.RUN);
+        SHARDS.forEach(stage::stop);
+        IntStream.rangeClosed(1, 20).forEach(serial -> watch(stage.viewer(serial), 0));
+        stage.runMs(100_000);
+        stage.sent.clear();
+
+        stage.runMs(35_000);
+
+        List<Long> askers = stage.sent.stream()
+                .filter(datagram -> west.contains(datagram.to()))
+                .map(datagram -> datagram.from())
+                .toList();
+        assertThat(Set.copyOf(askers)).hasSize(20);
+        assertThat(askers).as("at the pace of calm").hasSizeLessThanOrEqualTo(2 * 20);
     }
 
     @Test

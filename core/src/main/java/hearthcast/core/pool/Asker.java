@@ -119,9 +119,8 @@ public final class Asker {
         AskEncoder.ReviewsEncoder group = ask.reviewsCount(due.size());
         due.forEach(review -> write(review, group.next().review()));
         link.sendPadded(shard, ask, Sizes.answerBytes(grants) + Sizes.LAYOUT_BYTES + Sizes.RATION_BYTES);
-        silence.onSent(shard, now, link.env().random());
-        boolean isFar =
-                isAbroad(shard) && !link.directory().topology().origins().contains(shard);
+        boolean isFar = isFar(shard);
+        silence.onSent(shard, isFar, now, link.env().random());
         link.counters().increment(isFar ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
     }
 
@@ -133,13 +132,13 @@ public final class Asker {
         knocks.add(new OpenKnock(nextNumber, shard, listener));
         KnockEncoder knock = link.begin(new KnockEncoder()).number(nextNumber++);
         link.send(shard, knock.origin(origin).need(need).unheard((short) (isUnheard ? 1 : 0)));
-        silence.onSent(shard, link.nowUs(), link.env().random());
+        silence.onSent(shard, isFar(shard), link.nowUs(), link.env().random());
         link.counters().increment(HomeCounter.KNOCKS);
     }
 
     /** The caller's own {@code nowUs}, if an ask or a knock may go to this server. Otherwise when to look again. */
     public long dueUs(long server, long nowUs) {
-        return silence.dueUs(server, nowUs);
+        return silence.dueUs(server, isFar(server), nowUs);
     }
 
     /**
@@ -252,6 +251,11 @@ public final class Asker {
 
     boolean isAbroad(long shard) {
         return !link.ownRegion().shards().contains(shard);
+    }
+
+    /** Whether it is another region's shard. */
+    private boolean isFar(long server) {
+        return isAbroad(server) && !link.directory().topology().origins().contains(server);
     }
 
     /** Notes what became of a grant. Only wrong bytes are worth a datagram; the rest goes with the next ask of that shard. */

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
  * When a home may next send to a server that has not been answering. All its asks and knocks share this, however many pools and
  * requests it has. The pause is half as long as it has tried in vain, up to one that shards set by the number of their homes. So a
  * large fleet that gets no answers sends no more than in calm, and a small one soon finds its shards again.
+ * Other regions' shards have turns of their own, or a region that stays dead would take them all.
  * See journal/unanswered-fleets.md.
  */
 public final class Silence {
@@ -38,6 +39,14 @@ public final class Silence {
 
     private static final int STANDING_TURNS_PER_TRY = 2;
 
+    private static final class Turn {
+        long nextUs = Times.LONG_AGO;
+        long last;
+    }
+
+    private final Turn near = new Turn();
+    private final Turn far = new Turn();
+
     /** Each server, as often as it has been tried for free. */
     private final List<Long> tried = new ArrayList<>(0);
 
@@ -45,28 +54,30 @@ public final class Silence {
     private boolean isTold;
     private long silentUs;
     private long sentUs = Times.LONG_AGO;
-    private long nextUs = Times.LONG_AGO;
-    private long last;
     private boolean wasExcused;
 
     /** Now, if it may send there. Otherwise when to look again. */
-    public long dueUs(long server, long nowUs) {
+    public long dueUs(long server, boolean isFar, long nowUs) {
+        Turn turn = isFar ? far : near;
         return isPausing() && !isFree(server)
-                ? Math.clamp(nextUs + (server == last ? YIELD_US : 0), nowUs, nowUs + LOOK_US)
+                ? Math.clamp(turn.nextUs + (server == turn.last ? YIELD_US : 0), nowUs, nowUs + LOOK_US)
                 : nowUs;
     }
 
-    public void onSent(long server, long nowUs, RandomGenerator random) {
+    public void onSent(long server, boolean isFar, long nowUs, RandomGenerator random) {
         if (isFree(server)) {
             tried.add(server);
             if (isPausing()) {
                 return;
             }
         }
-        silentUs += sentUs == Times.LONG_AGO ? 0 : Math.min(nowUs, nextUs + WAITED_US) - sentUs;
-        sentUs = nowUs;
-        last = server;
-        nextUs =
+        Turn turn = isFar && isPausing() ? far : near;
+        if (turn.equals(near)) {
+            silentUs += sentUs == Times.LONG_AGO ? 0 : Math.min(nowUs, near.nextUs + WAITED_US) - sentUs;
+            sentUs = nowUs;
+        }
+        turn.last = server;
+        turn.nextUs =
                 nowUs + (isPausing() ? Backoff.jittered(Math.min(longestUs, (silentUs - GRACE_US) / 2), 0, random) : 0);
     }
 
@@ -76,7 +87,8 @@ public final class Silence {
         tried.removeIf(each -> each == shard || !isPausing());
         silentUs = isPausing() ? silentUs : 0;
         sentUs = Times.LONG_AGO;
-        nextUs = Times.LONG_AGO;
+        near.nextUs = Times.LONG_AGO;
+        far.nextUs = Times.LONG_AGO;
         wasExcused = false;
     }
 
@@ -103,7 +115,7 @@ public final class Silence {
     void onLineWorks(long nowUs) {
         if (isPausing() && !wasExcused) {
             wasExcused = true;
-            nextUs = Math.min(nextUs, nowUs);
+            near.nextUs = Math.min(near.nextUs, nowUs);
         }
     }
 

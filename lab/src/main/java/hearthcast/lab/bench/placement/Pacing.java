@@ -53,7 +53,7 @@ final class Pacing {
     }
 
     private long dueUs(AskingHome pool, int place) {
-        return pool.manners.silence.dueUs(shardAt(pool, place), wire.nowUs());
+        return pool.manners.silence.dueUs(shardAt(pool, place), false, wire.nowUs());
     }
 
     /** Notes an ask, and returns when that is overdue. */
@@ -63,7 +63,7 @@ final class Pacing {
         long slowerUs = Math.clamp(pool.unanswered++ - 1, 0, 8) * (insists(pool) ? SLOWER_US / 3 : SLOWER_US);
         pool.manners.onAsked(now);
         if (pool.owner != null) {
-            pool.manners.silence.onSent(shard(pool), now, wire.random());
+            pool.manners.silence.onSent(shard(pool), false, now, wire.random());
         }
         RoundTrip trip = pool.manners.roundTrip;
         return now + (isPrompt ? trip.promptUs() : trip.overdueUs() + PATIENCE_US) + slowerUs;
