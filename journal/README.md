@@ -217,7 +217,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A second reading of the verdicts of "impossible"](impossible.md)
 - [The open bugs' exact conditions](open-bugs.md)
 - [Verdicts on the bugs that were known at 0.5.0](verdicts.md)
-- [The known lists](known-lists.md)
+- [The known lists](known-lists.md), and [verdicts on those of 0.7.0](known-0.7.0.md)
 - [Leads](leads.md), [those in control of 0.7.0](leads/control-of-0.7.0.md), and [testers' since](leads/testers-of-0.7.0.md)
 - [Sightings that no test shows](sightings.md)
 - [Sightings beside an origin's hung disk (K45, K67, K115)](live-sightings.md)

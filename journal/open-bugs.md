@@ -35,3 +35,10 @@ The [README](../README.md#known-issues) gives each of these one short line, and 
 - At 80,000 requests a second on one shard, a stall can take placement's p99.9 to 190 or 280 ms, against a target of 30. In two of the release's three runs, over 0.1% of asks got no boxes; whether the shard or the new generator is the cause was not traced.
 - While turns are to spare, viewers of a film that no box has dial a silent origin five times a request.
 - A viewer's first upload slot takes three round trips to get, not one, and one more for each box that turns out to be full.
+
+## Without a test
+
+- **Six low-latency channels through a scheduler's restart** refuse 0, 41 and 339 in 100,000 on three seeds, where the mark is 5. The worst came about 50 s after the return, when merged trees kept more roots than the cap could feed. Next to try: let `dismissWeakRoot` go down to one.
+- **Polls and joins at an overloaded scheduler** keep less than 80% of their best, and asks have no valid table: [goodput](goodput.md).
+- **Two grants of the fleet's run** were wrong, and [are not traced](whole-fleet.md#the-third-run).
+- **A plain start that fails after sealing** makes the next one leap without need. Its story is `moments=4 event=1 start@0 kill@2700/standby kill@6000+1900 stores@7700+500`.

@@ -78,7 +78,7 @@ A restarted shard of over 360 boxes gets those that viewers warn after half a be
 
 ## The generator
 
-Its boxes run `Membership`, and its viewers now run `Silence` before every ask, the first of a need too. Their asks are padded like a home's, without which answers leave out the spacing. Its probes and its boxes' asks are still never held back, so it is harder than real homes.
+Its boxes run `Membership`, and its viewers now run `Silence` before every ask, the first of a need too. Their asks are padded like a home's, without which answers leave out the spacing. Its probes and its boxes' asks are still never held back, which is harder than real homes. [Its polls are gentler](whole-fleet.md#the-third-run).
 It sends no knocks and no bids. The fix has not been run in a drill of real homes.
 
 ## The three storms

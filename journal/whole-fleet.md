@@ -98,3 +98,42 @@ On one machine the stall is mended, and a shard's work is cheaper. One region on
 After the run of all 18, whose slowest schedulers' machines were full for a minute after the restart:
 
 4. With the eight cores that the manual advises, are six regions all back within 40 s?
+
+## The third run
+
+d9f48669, on 127 machines, for 63 core-hours. Four single regions before it took 12 more, and found [that joins shut out asks](playing-before-joining.md). Each column is one run, without a ledger, and with 32 MiB socket buffers.
+The generator now repeats a first ask as soon as a home does, which can lower the figures after the kill.
+
+| | Second run | 18 regions | Six regions, schedulers of eight cores |
+|---|--:|--:|--:|
+| Scheduler cores, as for 18 regions (the mark is 16) | **36.9** | **24.7** | **24.1** |
+| Median ask; p99.9 before the kill, ms (the mark is 30) | 8; **70** | 7; **81** | 9; **223** |
+| The generator's own p99.9; a first ask's round trip; a scheduler's own time, under | 39 | 54; 87; 50 | 123; 397; 300 |
+| p99.9 after the kill, ms | Undecided | **2,006** | Undecided |
+| Undecided after the kill (the mark is 0) | **156,004** of 96 million | **5,288** of 96 million | **19,110** of 32 million |
+| Grants counted as wrong | 0 | **2** | 0 |
+| After the restart: the most undecided | 38% | 19% | 5% |
+| Regions back within a thousandth, s (the mark is 40) | 13 in 36 to 69; **five not at 70** | 11 in 23 to 39; **six in 41 to 62; one not at 90** | Five in 11 to 13; **one in 52** |
+| Half the boxes had rejoined after, s | 30 | 33 | 16 |
+
+The machines were poor that evening, so here are the 18 regions by the most that the hypervisor took from any of a region's seven machines while it was scored.
+
+| Stolen, % | Regions | p99.9 before the kill, ms | After it | The generator's own | A scheduler's own, under | Undecided |
+|---|--:|--:|--:|--:|--:|--:|
+| 4 to 14 | 6 | 16, 16, 22, 23, 26, **53** | 52 to 2,004 | 9 to 44 | 15 to 30 | 445 |
+| 18 to 33 | 8 | 20 to 105 | 45 to 2,019 | 16 to 60 | 15 to 100 | 694 |
+| 47 to 58 | 4 | 44 to 132 | 110 to undecided | 13 to 109 | 50 to 100 | 4,157 |
+
+Every one of the six regions had a machine with 22 to 61% stolen. The slow one's was at 59%, and had all but 384 of the undecided.
+
+1. **Before the kill, the tail is mostly the machines'.** Five of the six soundest regions are within the mark. A scheduler's own time there is under 15 to 30 ms, of which up to 5 is its pause between reads.
+   **Through the kill no region meets it,** though one on a quiet machine of 32 cores does, at 22 and 25 ms. A home that has not heard of the death must first wait out the dead shard, which takes three round trips or 13 ms, and then a round trip more.
+   On four cores the survivors also shed asks in bursts, and a home whose repeat is shed waits 2 s for its allowance. That is where the 2,000 ms come from, by the code.
+2. **A request costs 9.0 µs,** for 13.4. A third is the kernel's. [What stands in the way](shard-misses.md#what-stands-in-the-way) of 5.8 is datagrams: the kernel alone takes 3.
+3. **On four cores, not every region is back in 40 s.** Schedulers first answer after 7 or 8 s, since the flood, the tunnel and the compilers share those cores with the start. In the region that was not back a request cost the most, and it was at 0.3% and falling.
+4. **On eight, they answer within 4 s, and are back in 11 to 13,** but for the region whose machine was mostly stolen.
+
+**The two wrong grants are not traced.** They were in the two regions that came back last. The count also takes in grants on a relay that was not seen to get its order, and the run could not tell those apart after the restart, where tunnels lose datagrams. It now can.
+On one shard, with a fifth of its datagrams lost or late, none of 17 million grants named a box without the shelf, and lost replies gave unordered grants on old and new code alike. So lost orders are likely. Boxes that stray between shards are not ruled out.
+
+**The generator is gentler than real homes in places,** as a second reader found. It never repeats a failed poll, where 106 real homes opened 1,454 connections in the 10 s after a restart. It sends no knocks, and its relays stop after three asks. So these restarts are a lower bound, and no drill of real homes has had one at this size.

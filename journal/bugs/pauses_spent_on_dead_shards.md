@@ -1,11 +1,15 @@
-# A home spends its rare tries on dead shards (open)
+# A home spends its rare tries on dead shards
 
-**Found by** a tester of all the loads, on real processes.
+**Found by** a model tester of all the loads, on real processes. It came with [the pauses of unanswered homes](../unanswered-fleets.md), and no release has it.
 
-**How it shows.** Thirty homes started while all schedulers were dead. A minute later only another region's returned. Of the homes, 26 had nothing after 35 s, and 17 after 100. On 0.7.0 all played within 9 s.
+**How it showed.** Thirty homes started while all schedulers were dead. A minute later only another region's returned. Of the homes, 26 had nothing after 35 s, and 17 after 100. On 0.7.0 all played within 9 s.
 
-**Cause** (read). `Silence` has one pause for the whole home, of up to 25 s. The one try after it goes wherever the home's `Search` stands, which is mostly a dead shard of its own region.
+**Cause.** `Silence` had one turn for the whole home, up to 25 s apart. It went wherever the home's `Search` stood, which is mostly a dead shard of its own region.
 
-**Not fixed.** Next to try: give each try to the server that was tried longest ago, or let one turn try each scheduler once. Either changes what a fleet sends after a restart, so `restart_outlasts_its_flood` must be run with it.
+**Fix.** Other regions' shards have turns of their own, at the same pace. Giving each turn to the server that was tried longest ago was not built: it would make a home wait up to three pauses for its own region, which is the common case.
 
-**Test.** `DeadShardsTest.andTheOnlyOneThatHas`, which is expected to fail.
+**Cost.** While every region is silent, a home asks twice as often as in calm, half of it abroad. The benchmark's generator asks only at home, so it does not show that.
+
+**Test.** `UnansweredFleetTest.viewersWhoseRegionStaysDeadFindAnotherWithinOnePause`. RESULT
+
+**Still open.** If only some of a region's own shards return, each dead one can cost a home a pause. `DeadShardsTest.andTheOnlyOneThatHas` is expected to fail.
