@@ -36,3 +36,5 @@ These were measured with most of 0.4.0's fixes.
 | Origins that crash in turn, on a busy machine | A live channel has frozen for 11 s, against 8, much of it while the only origin left was starting. On a calm one it took 5.7 s. |
 | Boxes that have just restarted, on a busy machine | Their first uploads stall for about 0.4 s, and a viewer may take three segments from an origin. That can break the upgrade audit's limit of 5% of a title: it has measured up to 9%, and held on a calm machine. |
 | A shared link that is suddenly overloaded | More than the excess is refused for about 12 s, and for 30 s behind a queue of seconds |
+
+**`opening-night` takes more from origins than 0.7.0 did:** 4.2% of the bytes for 3.4 on the README's three seeds, with 100 downgraded for 67. The seeds range from 3.8 to 4.8%. It is not traced.

@@ -112,7 +112,7 @@ The generator now repeats a first ask as soon as a home does, which can lower th
 | p99.9 after the kill, ms | Undecided | **2,006** | Undecided |
 | Undecided after the kill (the mark is 0) | **156,004** of 96 million | **5,288** of 96 million | **19,110** of 32 million |
 | Grants counted as wrong | 0 | **2** | 0 |
-| After the restart: the most undecided | 38% | 19% | 5% |
+| After the restart: the most undecided | 38% | 21% | 7% |
 | Regions back within a thousandth, s (the mark is 40) | 13 in 36 to 69; **five not at 70** | 11 in 23 to 39; **six in 41 to 62; one not at 90** | Five in 11 to 13; **one in 52** |
 | Half the boxes had rejoined after, s | 30 | 33 | 16 |
 

@@ -1,19 +1,19 @@
 package hearthcast.core;
 
-import java.util.Set;
-import hearthcast.core.catalog.Topology;
-import hearthcast.core.catalog.Region;
 import static hearthcast.core.Stage.SHARD_A;
 import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.Stage.Datagram;
+import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Topology;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.message.JoinDecoder;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
