@@ -137,3 +137,7 @@ Every one of the six regions had a machine with 22 to 61% stolen. The slow one's
 On one shard, with a fifth of its datagrams lost or late, none of 17 million grants named a box without the shelf, and lost replies gave unordered grants on old and new code alike. So lost orders are likely. Boxes that stray between shards are not ruled out.
 
 **The generator is gentler than real homes in places,** as a second reader found. It never repeats a failed poll, where 106 real homes opened 1,454 connections in the 10 s after a restart. It sends no knocks, and its relays stop after three asks. So these restarts are a lower bound, and no drill of real homes has had one at this size.
+
+## A question for one more run of all 18
+
+Two wrong grants in a whole fleet are too rare for fewer regions to show. With unordered grants now counted through the restart: are the wrong ones of that kind? It is also a second sample of the machines.
