@@ -414,3 +414,7 @@ It now plays 40 starts, of which 25 must be back on top by request 12. About 32 
 - `LongPastTest.whatAnotherEncoderCannotGiveBecomesGaps` had an encoder that listed the whole past, which is [now kept](bugs/N5_unread_past_lost_at_takeover.md). Its encoder now lists ten segments, with the same assertions.
 - `SecondCopiesTest.aPublisherKnowsEachKeepersTime...` requires two clocks of each keeper.
 - `TestCluster` tells control that its cluster is new, so that ids begin at 0 without the other servers. `BlankControlTest` turns that off.
+
+A model that wrote none of them then read the changes to these tests, without running the old forms. `SecondCopiesTest`, `HoldingsTest` and `MeritTest` are as strict or stricter. `LostPastTest` and `LongPastTest` keep their assertions for a narrower input, and the input that they lost now has a better outcome.
+`LowLatencyDashTest` and `LivePartsTest` lost only what tested deleted code. `AdviceTest` is looser than it read, with its strict form expected to fail.
+`DrillTest` no longer expects a late `--start-at` to be refused, since it is now allowed; that has had no second reader.

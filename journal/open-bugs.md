@@ -40,5 +40,5 @@ The [README](../README.md#known-issues) gives each of these one short line, and 
 
 - **Six low-latency channels through a scheduler's restart** refuse 0, 41 and 339 in 100,000 on three seeds, where the mark is 5. The worst came about 50 s after the return, when merged trees kept more roots than the cap could feed. Next to try: let `dismissWeakRoot` go down to one.
 - **Polls and joins at an overloaded scheduler** keep less than 80% of their best, and asks have no valid table: [goodput](goodput.md).
-- **Two grants of the fleet's run** were wrong, and [are not traced](whole-fleet.md#the-third-run).
+- **A grant can name a relay whose order was lost:** one or two in each of [the fleet's runs](whole-fleet.md#the-third-run).
 - **A plain start that fails after sealing** makes the next one leap without need. Its story is `moments=4 event=1 start@0 kill@2700/standby kill@6000+1900 stores@7700+500`.

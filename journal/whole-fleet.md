@@ -141,3 +141,16 @@ On one shard, with a fifth of its datagrams lost or late, none of 17 million gra
 ## A question for one more run of all 18
 
 Two wrong grants in a whole fleet are too rare for fewer regions to show. With unordered grants now counted through the restart: are the wrong ones of that kind? It is also a second sample of the machines.
+
+It ran 81411a91, whose schedulers differ little, on as many machines, for 64 core-hours. **It was worse in nearly every figure.** The hypervisor took over half of a machine in five regions, against three.
+
+| | The run before | This one |
+|---|--:|--:|
+| Scheduler cores | 24.7 | 26.1 |
+| p99.9 before the kill, ms: all, and the three soundest regions | 81; 16, 22, 16 | 190; 14, 29, 29 |
+| Undecided after the kill | 5,288 | 61,373, of which four of those five regions had 99% |
+| Wrong grants; of those, on a relay that was not seen to get its order | 2; not counted | 1; 1 |
+| After the restart: the most undecided | 21% | 25% |
+| Regions back within 40 s; the last, s | 11; not at 90 | 6; 76 |
+
+So this run's one wrong grant was a lost order, and no box was named for a shelf that it lacks. The earlier two cannot be told apart now. A shard names a relay before that has confirmed, so a viewer can still be sent to one that has nothing.

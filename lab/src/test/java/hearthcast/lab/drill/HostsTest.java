@@ -105,9 +105,7 @@ class HostsTest {
                 Rendezvous second = new Rendezvous(plan(3, 1, port, HostCapacity.NOMINAL), 1, longAgoNs)) {
             first.reach(Stage.READY);
             second.reach(Stage.READY);
-            try (Rendezvous late = new Rendezvous(plan(3, 2, port, HostCapacity.NOMINAL), 1, longAgoNs)) {
-                assertThat(late.settle(Duration.ofSeconds(30))).isFalse();
-            }
+            assertThat(second.settle(Duration.ofSeconds(30))).isFalse();
             try (Rendezvous ready = new Rendezvous(plan(3, 2, port, HostCapacity.NOMINAL), 1, longAgoNs)) {
                 ready.reach(Stage.READY);
                 assertThat(ready.settle(Duration.ofSeconds(30))).isTrue();
